@@ -18,8 +18,7 @@ import hedgerow
 from hedgerow.api.access import OWNER
 from hedgerow.collect import epochs
 from hedgerow.engine.core import Engine
-from hedgerow.engine.data.log_pages import encode_block
-from hedgerow.engine.data.segment_log import BLOCK
+from hedgerow.engine.data.segment_log import BLOCK, encode_block
 from hedgerow.engine.operations import directory
 from hedgerow.folder.opening import open_folder
 from hedgerow.format import masks, pack, records, segment, tree

@@ -20,14 +20,14 @@ from msgspec import msgpack
 
 from hedgerow.bench.data import Producer, scramble
 from hedgerow.bench.plan import FAMILIES, zipf
-from hedgerow.cluster.indexing.answering import Answerer
 from hedgerow.cluster.indexing.hearing import HearingFeed
+from hedgerow.cluster.indexing.holding import Answerer
 from hedgerow.cluster.indexing.protocol import Announcement, Probe, Questions, Rivals
 from hedgerow.format import claims as forms
 from hedgerow.format.claims import POSITION_BITS, Claims
 from hedgerow.format.segment import Segment
 from hedgerow.index import chain, table
-from hedgerow.index.checkpoints import checkpoint
+from hedgerow.index.feed import checkpoint
 from hedgerow.index.shard import Shard
 
 SHARES, SLOTS, ROWS = 4, 0xFF, 10_000

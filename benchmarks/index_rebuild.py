@@ -21,7 +21,7 @@ from hedgerow.cluster.calls.peers import Peers
 from hedgerow.cluster.calls.serving import serve
 from hedgerow.cluster.indexing import ShardServer, protocol
 from hedgerow.cluster.map.record import Share
-from hedgerow.cluster.settings import ports, setup
+from hedgerow.cluster.settings import setup
 from hedgerow.format.claims import SLOTS
 from hedgerow.format.segment import CLAIM, Segment
 
@@ -90,7 +90,7 @@ def main(parent, millions, helpers=3):
     with tempfile.TemporaryDirectory(dir=parent) as folder:
         nodes = [
             {"name": f"n{at}", "host": "127.0.0.1", "port": port, "data": f"n{at}"}
-            for at, port in enumerate(ports.reserve(Path(folder), 1 + helpers))
+            for at, port in enumerate(setup.reserve(Path(folder), 1 + helpers))
         ]
         cluster, length = (
             setup.create(Path(folder), {"tls": True}, nodes),

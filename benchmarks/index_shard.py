@@ -26,16 +26,16 @@ from hedgerow.cluster.calls.methods import Method
 from hedgerow.cluster.calls.peers import Peers
 from hedgerow.cluster.calls.serving import serve
 from hedgerow.cluster.indexing import ClusterIndex, ShardServer, folders
-from hedgerow.cluster.map.first import first_map
+from hedgerow.cluster.map.cluster_file import first_map
 from hedgerow.cluster.map.live import LiveMap, MemorySource
 from hedgerow.cluster.map.record import Share
 from hedgerow.cluster.map.shares import divided
-from hedgerow.cluster.settings import ports, setup
+from hedgerow.cluster.settings import setup
 from hedgerow.errors import Unavailable
 from hedgerow.format.claims import POSITION_BITS, Claims, claim_addresses, pack_claims
 from hedgerow.format.segment import Segment
 from hedgerow.index import chain, table
-from hedgerow.index.checkpoints import checkpoint
+from hedgerow.index.feed import checkpoint
 
 ENTRIES = Method[int, list[Segment]]("journal", "entries")
 SECONDS, WARMING_SECONDS = 12, 4
@@ -206,7 +206,7 @@ def main(parent, rate, *sizes):
     with tempfile.TemporaryDirectory(dir=parent) as folder:
         nodes = [
             {"name": f"n{at}", "host": "127.0.0.1", "port": port, "data": f"{folder}/{at}"}
-            for at, port in enumerate(ports.reserve(Path(folder), 5))
+            for at, port in enumerate(setup.reserve(Path(folder), 5))
         ]
         cluster, load = setup.create(Path(folder), {"tls": True}, nodes), Load(*sizes)
         load.load(cluster)

@@ -21,7 +21,7 @@ import click
 import psutil
 
 import hedgerow
-from hedgerow.cluster.settings import ports, setup
+from hedgerow.cluster.settings import setup
 
 
 def run(*words, **options):
@@ -76,7 +76,7 @@ def main(parent, nodes, marked, rows, batch_rows, seconds):
         folder = Path(name)
         entries = [
             {"name": f"n{at}", "host": "127.0.0.1", "port": port, "data": f"n{at}", "index": at < marked}
-            for at, port in enumerate(ports.reserve(folder, nodes))
+            for at, port in enumerate(setup.reserve(folder, nodes))
         ]
         setup.create(folder, {"cores": 1}, entries)
         try:

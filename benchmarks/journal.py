@@ -34,13 +34,13 @@ from hedgerow.collect.routine import Turn
 from hedgerow.engine import identity
 from hedgerow.engine.core import LocalCommitter
 from hedgerow.engine.data.segment_log import Fence
-from hedgerow.engine.incarnation import BoundRefs
+from hedgerow.engine.identity import BoundRefs
 from hedgerow.engine.landing.batch import Proposal
 from hedgerow.format import records, states
 from hedgerow.format.change import Change, Counts, Plan, Premises
 from hedgerow.format.records import Epoch, OpRecord, decode, encode
 from hedgerow.format.segment import Segment
-from hedgerow.storage.refs import REIGN
+from hedgerow.storage.refs import LEADER_TERM
 
 NODE = """
 import pathlib, sys
@@ -57,7 +57,9 @@ PACK = bytes(700)
 async def cycle(refs, homes):
     name = os.urandom(8).hex()
     branch, trunk, op = records.REF + name, records.REF + "main", records.OP + name
-    epoch, entry, *_ = await refs.get(records.EPOCH, trunk, branch, op, REIGN, records.HEAD_PACK + "main")
+    epoch, entry, *_ = await refs.get(
+        records.EPOCH, trunk, branch, op, LEADER_TERM, records.HEAD_PACK + "main"
+    )
     fence, ref = Fence(decode(epoch.value, type=Epoch).number, epoch.revision), records.ref_in(entry)
     outcome = RefOutcome("branch", name, ref.head)
 

@@ -26,7 +26,7 @@ from audio_path import BATCH, COLUMNS, Bench, clip, now, start_cluster, table_of
 import hedgerow
 from hedgerow.client.http.remote import Remote
 from hedgerow.format import keyed_rows
-from hedgerow.service.uploads import HoldUpload, ImportKeyed
+from hedgerow.service.audio import HoldUpload, ImportKeyed
 from hedgerow.torch import Batches
 
 CLIPS, WRITE_ROWS, SMALL_ROWS, PROCESSES = 512, 12_000, 8000, 4

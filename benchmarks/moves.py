@@ -20,7 +20,7 @@ import uvloop
 from hedgerow.cluster.calls.peers import Peers
 from hedgerow.cluster.calls.serving import serve
 from hedgerow.cluster.map import changes
-from hedgerow.cluster.map.first import first_map, machine_of
+from hedgerow.cluster.map.cluster_file import first_map, machine_of
 from hedgerow.cluster.map.live import LiveMap
 from hedgerow.cluster.map.record import Map
 from hedgerow.cluster.replicas import blob_handlers, keep, open_objects, storage_status

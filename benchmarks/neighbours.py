@@ -37,12 +37,12 @@ import pyarrow as pa
 import pyarrow.compute as pc
 
 import hedgerow
-from hedgerow.bench.slow_link import slow_link
+from hedgerow.bench.neighbours import slow_link
 from hedgerow.client.session import Session
 from hedgerow.cluster import local
 from hedgerow.service import wire
+from hedgerow.service.audio import PutPart
 from hedgerow.service.questions import Sift
-from hedgerow.service.uploads import PutPart
 
 CLIP_BYTES = 128 << 10
 CYCLES_A_SECOND, CYCLE_WORKERS, CYCLE_ROWS = 33, 16, 10_000

@@ -26,7 +26,7 @@ from hedgerow.cluster.calls.serving import serve
 from hedgerow.cluster.replicas import blob_handlers, keep, open_objects
 from hedgerow.cluster.settings import secrets
 from hedgerow.cluster.settings.config import Cluster, Node
-from hedgerow.cluster.settings.ports import reserve
+from hedgerow.cluster.settings.setup import reserve
 from hedgerow.storage.objects import Span, object_name
 
 sys.path.append(str(Path(__file__).parents[1] / "tests/storage"))

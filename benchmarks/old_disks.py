@@ -20,7 +20,7 @@ from hedgerow.cluster import local
 from hedgerow.cluster.calls.peers import Peers
 from hedgerow.cluster.calls.serving import serve
 from hedgerow.cluster.replicas import blob_handlers, keep
-from hedgerow.cluster.settings import config, ports, setup
+from hedgerow.cluster.settings import config, setup
 from hedgerow.storage.object_logs import records
 from hedgerow.storage.objects import epoch_prefix, hash_of, object_name
 
@@ -29,7 +29,7 @@ NAMES = "node1", "node2", "node3"
 
 def fill(folder: Path, objects: int, epochs: int) -> None:
     folder.mkdir()
-    listed = zip(NAMES, ports.reserve(folder, 3), strict=True)
+    listed = zip(NAMES, setup.reserve(folder, 3), strict=True)
     setup.create(
         folder, {}, [{"name": it, "host": "127.0.0.1", "port": port, "data": it} for it, port in listed]
     )

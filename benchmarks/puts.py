@@ -26,20 +26,20 @@ import click
 import psutil
 import uvloop
 
+from hedgerow.cluster.calls.frames import count_apart, traffic_of
 from hedgerow.cluster.calls.peers import Peers
 from hedgerow.cluster.calls.serving import serve
-from hedgerow.cluster.calls.traffic import count_apart, traffic_of
 from hedgerow.cluster.map.changes import coded_from_the_start
-from hedgerow.cluster.map.first import first_map
+from hedgerow.cluster.map.cluster_file import first_map
 from hedgerow.cluster.map.live import LiveMap, MemorySource
 from hedgerow.cluster.node.children import _TUNING
 from hedgerow.cluster.replicas import blob_handlers, open_objects
 from hedgerow.cluster.settings import secrets
 from hedgerow.cluster.settings.config import Cluster, Node, ports_from
-from hedgerow.storage.cold import putting_cold
 from hedgerow.storage.naming import named
 from hedgerow.storage.objects import Objects
-from hedgerow.util.pace import pace
+from hedgerow.storage.urgency import putting_cold
+from hedgerow.util.tasks import pace
 
 MOST_BYTES = 300e6
 REST_OF_A_CYCLE_SECONDS = 0.5

@@ -46,7 +46,7 @@ def install(folder):
         return on_step
 
     def toggle():
-        packs = sys.modules["hedgerow.engine.graph.packs"]
+        packs = sys.modules["hedgerow.engine.graph.commits"]
         packs._ENOUGH_PACKS = packs._MOST_WAITS = 10**9
         was_counting = sys.gettrace()
         sys.settrace(None)
@@ -103,7 +103,7 @@ def report(nodes, cycles, file):
 async def drive(folder, cluster):
     import pyarrow as pa
 
-    from hedgerow.bench.lean_calls import _Connection
+    from hedgerow.bench.lean import _Connection
     from hedgerow.service import wire
     from hedgerow.service.messages import Attach, CreateRef, DeleteBranch, ImportRows, Merge
 

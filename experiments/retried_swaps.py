@@ -25,7 +25,7 @@ import hedgerow
 from hedgerow.api.access import OWNER
 from hedgerow.api.outcomes import Failure
 from hedgerow.bench.data import count_from
-from hedgerow.client.op_ids import signed
+from hedgerow.client.session import signed
 from hedgerow.cluster import local
 from hedgerow.cluster.calls.peers import Peers
 from hedgerow.cluster.settings import config, setup

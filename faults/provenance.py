@@ -12,8 +12,8 @@ from hedgerow.cluster.node.protocol import Supervisors
 from hedgerow.cluster.replicas import open_objects
 from hedgerow.cluster.settings import config
 from hedgerow.cluster.settings.secrets import Secrets
-from hedgerow.collect import counts, sparing
-from hedgerow.collect.links import gone
+from hedgerow.collect import sparing, tally
+from hedgerow.collect.mark import gone
 from hedgerow.collect.published import published
 from hedgerow.collect.sweep import was_left_out
 from hedgerow.engine.core import Engine
@@ -54,17 +54,17 @@ async def _ask(cluster: config.Cluster, names: Collection[str]) -> dict[str, str
 
 async def standings(engine: Engine, names: Collection[str]) -> dict[str, str]:
     live = {name async for name in published(engine) if name in names}
-    own = {name async for some in (await counts.Counts.load(engine)).objects() for name in some}
+    own = {name async for some in (await tally.Counts.load(engine)).objects() for name in some}
     collected, is_spared = await gone(engine, names), await sparing.spared(engine)
 
     async def standing(name: str) -> str:
         keys = records.PACK + name, records.RETIRED + name, records.open_key(epoch_of(name))
-        rides, is_retired, is_open = await engine.refs.get(*keys)
+        inline, is_retired, is_open = await engine.refs.get(*keys)
         facts = {
             COLLECTED: name in collected,
             CONFIRMED: name in live,
             "the collector's counts": name in own,
-            "a pack that still rides in the refs": rides,
+            "a pack that is still inline in the refs": inline,
             "replaced, and due to be deleted": is_retired,
             TORN: await was_left_out(engine, name),
             UNDECIDED: is_open,

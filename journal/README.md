@@ -270,6 +270,7 @@ Leads that changed nothing are in [leads-losses](leads-losses.md), [leads-merges
 | [cost-of-the-corrections](cost-of-the-corrections.md) | The main job on 0.6.0, against 0.5.0. | Record |
 | [lean-workers](lean-workers.md) | The benchmark's plan from an event loop, and the roofline of a cycle. | Stands |
 | [what-coding-and-age-left](what-coding-and-age-left.md) | Their joint effect on the main job, what testers found, and what is open. | Record |
+| [joining-modules](joining-modules.md) | Small modules are joined by subject, and private terms take the words of the field. | Stands |
 | [fixes-from-unreleased-work](fixes-from-unreleased-work.md) | The fixes of the unreleased work that 0.8.0 lacked. | Record |
 | [known-bugs-of-070](known-bugs-of-070.md) | What became of each known bug, and of those of the unreleased work. | Record |
 | [rulings-on-checks-of-090](rulings-on-checks-of-090.md) | Whether the changed checks are as strict, and what broke in the rules for words, copies and time. | Record |

@@ -6,10 +6,11 @@ Each folder imports only from those below it, which `.importlinter` checks.
     cluster                     a node's processes, and how they reach each other
     corpus, torch, ray, bench   files in and out, PyTorch and Ray datasets, and the benchmark
     client                      `Store`, `Branch` and `Snapshot`
+    folder                      a store in a folder, which runs inside the caller's process
     service                     the requests that a store serves, and their handlers
     backup, collect, enrich     backups, the garbage collector, and the rules of enrichment
     engine                      writes, merges and reads: the same in a folder and in a cluster
-    index, metadata             which segments hold an id; the journal that keeps a cluster's refs
+    index                       which segments hold an id
     filters, ordering           conditions on rows, and orders for training
     format                      the stored bytes
     storage, values             the interfaces `Refs` and `Objects`; Arrow values

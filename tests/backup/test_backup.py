@@ -9,7 +9,7 @@ from pathlib import Path
 
 import pytest
 from click.testing import CliRunner
-from stored_packs import riding
+from stored_packs import inline
 
 import hedgerow
 from hedgerow.cli import main
@@ -36,7 +36,7 @@ def objects(folder):
 
 
 def names(folder):
-    return objects(folder).keys() | riding(folder)
+    return objects(folder).keys() | inline(folder)
 
 
 @pytest.fixture

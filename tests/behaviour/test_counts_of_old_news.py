@@ -5,7 +5,7 @@ import asyncio
 import pyarrow as pa
 import pytest
 
-from hedgerow.engine.drafting import suppressed
+from hedgerow.engine.drafting import overruling
 from hedgerow.service import messages
 
 
@@ -82,7 +82,7 @@ def test_a_twin_is_not_counted_by_a_merge_that_another_of_it_overtakes(store, n,
     take_back(other, cell)
     store.merge(n.other, into=n.main)
     store.merge(n.twin, into=n.other)
-    news, merges = suppressed.news, []
+    news, merges = overruling.suppressed_news, []
 
     async def overtaken(*args):
         monkeypatch.undo()
@@ -90,6 +90,6 @@ def test_a_twin_is_not_counted_by_a_merge_that_another_of_it_overtakes(store, n,
         merges.append(await asyncio.to_thread(store.merge, n.twin, n.main))
         return found
 
-    monkeypatch.setattr(suppressed, "news", overtaken)
+    monkeypatch.setattr(overruling, "suppressed_news", overtaken)
     merges.append(store.merge(n.other, into=n.main))
     assert [merge.suppressed for merge in merges] == [1, 0]

@@ -19,8 +19,8 @@ from hedgerow.engine.coordination import lease
 from hedgerow.engine.payloads import parts
 from hedgerow.format import keyed_rows, payloads
 from hedgerow.service import tokens
+from hedgerow.service.audio import HoldUpload, ImportKeyed, PutPart
 from hedgerow.service.messages import ImportRows
-from hedgerow.service.uploads import HoldUpload, ImportKeyed, PutPart
 from hedgerow.util.tasks import map_limited
 
 CLIP = 128 << 10

@@ -11,7 +11,7 @@ from lab import table
 import hedgerow
 from hedgerow import InvalidInput, NotFound
 from hedgerow.client import lineage
-from hedgerow.client.op_ids import signed
+from hedgerow.client.session import signed
 from hedgerow.corpus import import_corpus
 from hedgerow.service import messages, questions
 

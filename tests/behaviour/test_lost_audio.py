@@ -13,7 +13,7 @@ from hedgerow import InvalidInput
 from hedgerow.cluster import local
 from hedgerow.engine.merging import bulk
 from hedgerow.format import payloads
-from hedgerow.storage import securing
+from hedgerow.storage import copies
 
 
 def holders(folder, clip):
@@ -116,9 +116,9 @@ def test_a_part_that_no_row_names_is_verified_too(own, tmp_path):
 
 
 def test_new_audio_merges_and_corrections_read_nothing_back(own, monkeypatch):
-    verified, verify = [], securing.verify_copies
+    verified, verify = [], copies.verify_copies
     monkeypatch.setattr(
-        securing, "verify_copies", lambda it, names: verified.extend(names) or verify(it, names)
+        copies, "verify_copies", lambda it, names: verified.extend(names) or verify(it, names)
     )
     own.create_branch("main")
     work = own.create_branch("work")

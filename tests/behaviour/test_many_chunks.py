@@ -8,7 +8,7 @@ from lab import scan
 
 from hedgerow.api.request import DATA_BYTES, Cost
 from hedgerow.client.session import Session
-from hedgerow.service.sizes import weigh
+from hedgerow.service.wire import weigh
 
 WORDS = pa.array([f"word {number}" for number in range(5000)])
 

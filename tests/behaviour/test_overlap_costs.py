@@ -15,7 +15,7 @@ from msgspec import msgpack
 import hedgerow
 from hedgerow.engine.drafting.draft import Draft
 from hedgerow.engine.merging.merges import Merge
-from hedgerow.storage.folder_refs import sqlite_checks
+from hedgerow.storage.folder_refs import sqlite_commits
 
 
 @pytest.fixture
@@ -96,7 +96,7 @@ def test_entries_of_the_log_that_changed_places_are_noticed(tmp_path):
         entries = [entry for _, value in parts for entry in msgpack.decode(value)[1]]
         for (key, value), entry in zip(parts, entries[::-1], strict=True):
             swapped = msgpack.encode([msgpack.decode(value)[0], [entry]])
-            row = swapped, sqlite_checks.digest(key.encode(), swapped), key
+            row = swapped, sqlite_commits.digest(key.encode(), swapped), key
             database.execute("UPDATE refs SET value = ?, checksum = ? + revision WHERE key = ?", row)
     damaged = hedgerow.connect(copy)
     for read in (lambda pin: pin.scan().read_all()), (lambda pin: pin.get(["a"])):

@@ -8,8 +8,7 @@ from lying_store import LyingSnapshot, Wrapper, altered
 from msgspec.structs import replace
 
 import hedgerow
-from hedgerow.bench.ageing.history import Course, History
-from hedgerow.bench.ageing.job import Job
+from hedgerow.bench.ageing.history import Course, History, Job
 from hedgerow.bench.ageing.run import age
 from hedgerow.bench.calls import WrongAnswer
 from hedgerow.bench.settings import BenchError, Settings

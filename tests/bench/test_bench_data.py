@@ -6,8 +6,7 @@ import pytest
 
 from hedgerow.bench.data import Corpus, Producer, count_from, seed_of
 from hedgerow.bench.plan import Kind, Plan
-from hedgerow.bench.scripts import Fate, Twist
-from hedgerow.bench.settings import Settings
+from hedgerow.bench.settings import Fate, Settings, Twist
 
 
 @pytest.mark.parametrize("style", ["random", "ordered", "paths"])

@@ -7,9 +7,8 @@ import numpy as np
 import pytest
 
 from hedgerow.bench.driver import _read_nodes
-from hedgerow.bench.figures import Wire, measure
+from hedgerow.bench.figures import Report, Wire, headline, measure, render
 from hedgerow.bench.records import CYCLE, Account, NodeUsage, Outcome, Usage
-from hedgerow.bench.report import Report, headline, render
 from hedgerow.bench.settings import Settings
 
 SETTINGS = Settings(run="r", base="b", rate=10, seconds=10, open_branches=0)

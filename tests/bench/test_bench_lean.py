@@ -13,8 +13,8 @@ from msgspec.structs import replace
 
 import hedgerow
 from hedgerow.api.hosts import BUSY_HEADER
-from hedgerow.bench import lean_calls
-from hedgerow.bench.lean_calls import Caller
+from hedgerow.bench import lean
+from hedgerow.bench.lean import Caller
 from hedgerow.bench.plan import Plan
 from hedgerow.bench.run import run
 from hedgerow.bench.settings import Settings
@@ -70,8 +70,8 @@ def test_a_wrong_count_is_caught(shared_cluster, monkeypatch):
 def test_a_call_waits_while_the_node_gives_signs_of_life(monkeypatch):
     async def main():
         clock = [0.0]
-        monkeypatch.setattr(lean_calls, "monotonic", lambda: clock[0])
-        connection = lean_calls._Connection(Mock())
+        monkeypatch.setattr(lean, "monotonic", lambda: clock[0])
+        connection = lean._Connection(Mock())
         connection.transport = Mock()
         answer = connection.ask([])
         for clock[0] in 1, 2, 3:
@@ -86,7 +86,7 @@ def test_a_call_waits_while_the_node_gives_signs_of_life(monkeypatch):
 
 
 def test_the_workers_of_a_busy_node_spread_over_the_others(monkeypatch):
-    monkeypatch.setattr(lean_calls, "SILENCE_SECONDS", 3600)
+    monkeypatch.setattr(lean, "SILENCE_SECONDS", 3600)
     monkeypatch.setattr("hedgerow.client.http.nodes.monotonic", lambda: 0)
     calls = Counter()
 
@@ -103,7 +103,7 @@ def test_the_workers_of_a_busy_node_spread_over_the_others(monkeypatch):
         session = Mock()
         hosts = ",".join(f"127.0.0.1:{it.sockets[0].getsockname()[1]}" for it in servers)
         session.store.session.target, session.store.session.ca_file = f"hedgerow://{hosts}", None
-        nodes = lean_calls.nodes_of(session)
+        nodes = lean.nodes_of(session)
         callers = [Caller(session, worker, None, nodes) for worker in range(12)]
         for caller in [callers[0], *callers]:
             await caller._post("CreateRef", b"")

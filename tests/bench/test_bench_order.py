@@ -7,13 +7,12 @@ import numpy as np
 import pytest
 
 from hedgerow.bench.calls import WrongAnswer
+from hedgerow.bench.cycle import Rules
 from hedgerow.bench.oracle import Oracle, Target
 from hedgerow.bench.plan import Kind, plan_of
 from hedgerow.bench.records import CYCLE, Outcome
 from hedgerow.bench.review import _check_order
-from hedgerow.bench.rules import Rules
-from hedgerow.bench.scripts import MOST_ATTEMPTS, Twist
-from hedgerow.bench.settings import Settings
+from hedgerow.bench.settings import MOST_ATTEMPTS, Settings, Twist
 
 SETTINGS = Settings(run="r", base="b", mix="bad-day", rows=1000, batch_rows=100, rate=100)
 

@@ -16,12 +16,12 @@ import pytest
 from lying_store import LyingStore
 
 import hedgerow
-from hedgerow.bench.report import render
+from hedgerow.bench.figures import render
+from hedgerow.bench.neighbours import slow_link
 from hedgerow.bench.run import load_only, run
 from hedgerow.bench.settings import BenchError, Settings
-from hedgerow.bench.slow_link import slow_link
 from hedgerow.cluster import local
-from hedgerow.cluster.settings import ports, setup
+from hedgerow.cluster.settings import setup
 
 SMALL = Settings(
     run="r",
@@ -118,7 +118,7 @@ LAB_DAY = small(mix="lab-day", trunks=4, batch_rows=20, processes=2, seconds=2, 
 
 
 def test_two_machines_get_through_the_labs_day_over_tls(tmp_path):
-    nodes = [{"name": "a", "host": "localhost", "port": ports.reserve(tmp_path, 1)[0], "data": "a"}]
+    nodes = [{"name": "a", "host": "localhost", "port": setup.reserve(tmp_path, 1)[0], "data": "a"}]
     setup.create(tmp_path, {"cores": 2, "tls": True}, nodes)
     cluster = local.up(tmp_path)
     try:

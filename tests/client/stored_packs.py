@@ -1,11 +1,11 @@
-"""The packs that ride in a folder's refs, and are not files yet."""
+"""The packs that are inline in a folder's refs, and are not files yet."""
 
 import sqlite3
 from contextlib import closing
 from pathlib import Path
 
 
-def riding(folder):
+def inline(folder):
     if not (path := Path(folder, "refs.sqlite")).exists():
         return set()
     with closing(sqlite3.connect(path)) as db:

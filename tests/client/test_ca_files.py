@@ -12,7 +12,7 @@ import pytest
 
 import hedgerow
 from hedgerow.cluster import local
-from hedgerow.cluster.settings import ports, setup
+from hedgerow.cluster.settings import setup
 
 LOAD = "import hedgerow, multiprocessing, os, pickle, sys; pin = pickle.load(sys.stdin.buffer)\n"
 CONNECT = "hedgerow.connect(pin.session.target, ca_file='ca.pem'); os.chdir('/')\n"
@@ -23,7 +23,7 @@ IN_A_CHILD = "print(multiprocessing.get_context('spawn').Pool(1).apply(hedgerow.
 def secure(tmp_path_factory):
     """The URL of a node with TLS, its token, and the folder of its CA file."""
     folder = tmp_path_factory.mktemp("secure")
-    (port,) = ports.reserve(folder, 1)
+    (port,) = setup.reserve(folder, 1)
     setup.create(
         folder,
         {"cores": 1, "tls": True},

@@ -10,8 +10,8 @@ import pytest
 import hedgerow
 from hedgerow.engine.coordination import lease
 from hedgerow.engine.data.segment_log import Fence
-from hedgerow.engine.landing.notices import Notice
 from hedgerow.engine.landing.queue import Queues
+from hedgerow.engine.landing.reservation import Notice
 from hedgerow.folder.embedded import Embedded
 from hedgerow.service import errands, messages
 from hedgerow.util import memory

@@ -23,8 +23,8 @@ from hedgerow.client.reading import streams
 from hedgerow.client.reading.streams import Source
 from hedgerow.errors import Barred, Unreached
 from hedgerow.folder.embedded import Embedded
+from hedgerow.service.audio import ImportKeyed, PutPart
 from hedgerow.service.messages import BarTries, ImportRows, Operation, Protect
-from hedgerow.service.uploads import ImportKeyed, PutPart
 
 
 @pytest.fixture

@@ -8,7 +8,7 @@ import pytest
 import hedgerow
 from hedgerow.api import limits
 from hedgerow.folder import embedded
-from hedgerow.util import room
+from hedgerow.util import tasks
 
 MIB = 1 << 20
 TOO_WIDE = pa.list_(pa.float64(), 2**31 - 1)
@@ -27,7 +27,7 @@ def announced(monkeypatch):
         sizes.append(size_bytes)
 
     def serve_with_keeper(*arguments):
-        room.keeper.set(note)
+        tasks.room_keeper.set(note)
         return serve(*arguments)
 
     def total(call, *arguments):

@@ -19,9 +19,9 @@ import pytest
 import hedgerow
 from hedgerow.folder import coordination, embedded
 from hedgerow.folder.ballast import BallastedObjects
-from hedgerow.index import workshop
+from hedgerow.index import executor
 from hedgerow.service import messages
-from hedgerow.storage import byte_locks, mounts, stalls, syncing
+from hedgerow.storage import locks, mounts, stalls, syncing
 from hedgerow.storage.folder import FolderObjects
 from hedgerow.storage.folder_refs import sqlite_files
 from hedgerow.storage.objects import object_name
@@ -53,7 +53,7 @@ def test_so_does_one_behind_a_paused_writer(tmp_path):
     hedgerow.connect(tmp_path).create_branch("main")
     main = hedgerow.connect(tmp_path, timeout=0.5).branch("main")
     with (tmp_path / "refs.sqlite").open("r+b") as refs:
-        while not byte_locks.try_lock(refs.fileno(), byte_locks.Range(sqlite_files._WRITING)):
+        while not locks.try_lock(refs.fileno(), locks.Range(sqlite_files._WRITING)):
             time.sleep(0.01)
         began = time.monotonic()
         with pytest.raises(hedgerow.Unavailable, match="is locked by"):
@@ -87,10 +87,10 @@ def test_so_does_a_call_that_hangs_in_another_thread(tmp_path, monkeypatch, wher
         tmp_path /= "store"
     hedgerow.connect(tmp_path).create_branch("main").import_rows({"id": ["a"]})
     store, is_thawed = hedgerow.connect(tmp_path, timeout=0.5), threading.Event()
-    owner, name = (workshop.Sources, "search") if where == "index" else (coordination, "_load")
+    owner, name = (executor.Sources, "search") if where == "index" else (coordination, "_load")
     real = getattr(owner, name)
     monkeypatch.setattr(owner, name, lambda *arguments: is_thawed.wait() and real(*arguments))
-    monkeypatch.setattr(workshop, "_INLINE_CLAIMS", 1)
+    monkeypatch.setattr(executor, "_INLINE_CLAIMS", 1)
     with ThreadPoolExecutor() as pool:
         try:
             if where == "index":

@@ -9,7 +9,7 @@ from datetime import UTC, datetime, timedelta
 import pytest
 
 import hedgerow
-from hedgerow.engine.landing import swaps
+from hedgerow.engine.landing import queue
 from hedgerow.folder import embedded
 from hedgerow.storage.folder_refs import sqlite, sqlite_files
 from hedgerow.storage.folder_refs.sqlite import SqliteRefs
@@ -26,7 +26,7 @@ QUESTIONS = {
 
 @pytest.mark.parametrize("question", QUESTIONS)
 def test_a_commit_that_was_stamped_before_a_question_lands_after_it(tmp_path, monkeypatch, question):
-    store, stage, asked = hedgerow.connect(tmp_path), swaps.stage, []
+    store, stage, asked = hedgerow.connect(tmp_path), queue.stage, []
     (main := store.create_branch("main")).import_rows({"id": ["a"]})
 
     async def held_up(*arguments):
@@ -35,7 +35,7 @@ def test_a_commit_that_was_stamped_before_a_question_lands_after_it(tmp_path, mo
             await asyncio.to_thread(QUESTIONS[question], store, asked[0])
         return await stage(*arguments)
 
-    monkeypatch.setattr(swaps, "stage", held_up)
+    monkeypatch.setattr(queue, "stage", held_up)
     commit = main.attach("p", {"id": ["a"], "k": [1]})
     assert commit.time > asked[0]
     assert store.snapshot("main", at=asked[0]).id == commit.parents[0]

@@ -20,7 +20,7 @@ from hedgerow.cluster.calls.peers import Peers
 from hedgerow.cluster.journal.consensus.files import Files
 from hedgerow.cluster.journal.consensus.key_map import KeyMap
 from hedgerow.cluster.node.protocol import Supervisors
-from hedgerow.cluster.settings import config, ports, setup
+from hedgerow.cluster.settings import config, setup
 from hedgerow.cluster.settings.secrets import Secrets
 from hedgerow.errors import Unavailable
 from hedgerow.storage.refs import scan_prefix
@@ -85,7 +85,7 @@ class Rig(contextlib.AsyncExitStack):
         self._written = 0
         nodes = [
             {"name": name, "host": "127.0.0.1", "port": port, "data": name}
-            for name, port in zip(names, ports.reserve(folder, len(names)), strict=True)
+            for name, port in zip(names, setup.reserve(folder, len(names)), strict=True)
         ]
         self.cluster = setup.create(folder, {"cores": 1}, nodes)
         self.secrets = Secrets(self.cluster.secrets)

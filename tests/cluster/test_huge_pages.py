@@ -3,7 +3,7 @@
 import asyncio
 from itertools import accumulate
 
-from hedgerow.cluster.worker import huge_pages
+from hedgerow.cluster.worker import memory
 
 SMAPS = """\
 00100000-00700000 rw-p 00000000 00:00 0    [heap]
@@ -20,13 +20,13 @@ AnonHugePages:      4096 kB
 
 
 def test_only_mappings_that_were_mostly_huge_pages_are_noted():
-    assert list(huge_pages.huge_pages_in(SMAPS)) == [0x200000, 0x400000]
+    assert list(memory.huge_pages_in(SMAPS)) == [0x200000, 0x400000]
 
 
 def test_a_worker_keeps_sharing_them_until_it_is_busy(monkeypatch):
     cpu_seconds, left = accumulate([5, 0, 0, 0, 1, 0]), []
-    monkeypatch.setattr(huge_pages, "_LOOK_SECONDS", 0.001)
-    monkeypatch.setattr(huge_pages, "process_time", cpu_seconds.__next__)
-    monkeypatch.setattr(huge_pages, "_collapse", lambda: left.append(len(list(cpu_seconds))))
-    asyncio.run(huge_pages.regain_huge_pages_once_busy())
+    monkeypatch.setattr(memory, "_LOOK_SECONDS", 0.001)
+    monkeypatch.setattr(memory, "process_time", cpu_seconds.__next__)
+    monkeypatch.setattr(memory, "_collapse", lambda: left.append(len(list(cpu_seconds))))
+    asyncio.run(memory.regain_huge_pages_once_busy())
     assert left == [1]

@@ -15,14 +15,14 @@ import psutil
 import pyarrow as pa
 import pytest
 from click.testing import CliRunner
-from stored_packs import riding
+from stored_packs import inline
 
 import hedgerow
 from hedgerow.cli import main
-from hedgerow.collect import ledger
-from hedgerow.engine.graph.packs import Packs
+from hedgerow.collect import epochs
+from hedgerow.engine.graph.commits import Packs
 from hedgerow.storage.folder import FolderObjects
-from hedgerow.storage.folder_refs import sqlite_checks
+from hedgerow.storage.folder_refs import sqlite_commits
 from hedgerow.storage.objects import NAME
 
 
@@ -64,7 +64,7 @@ def test_gc_frees_what_no_ref_holds_and_keeps_a_pin_on_a_deleted_branch(store, n
 
 
 def test_gc_frees_a_full_disk(tmp_path, monkeypatch):
-    monkeypatch.setattr(ledger, "_INLINE_BYTES", 0)  # As in a busy store, ledgers are then objects.
+    monkeypatch.setattr(epochs, "_INLINE_BYTES", 0)  # As in a busy store, ledgers are then objects.
     store = hedgerow.connect(tmp_path)
     store.create_branch("main").import_rows(rows("kept"))
     junk = store.create_branch("junk", "main")
@@ -105,7 +105,7 @@ KILLED_COLLECTION = """
 import itertools, os, signal, sys
 import hedgerow
 from hedgerow.collect import routine
-from hedgerow.collect import ledger
+from hedgerow.collect import epochs
 from hedgerow.storage.folder import FolderObjects
 from hedgerow.storage.folder_refs.sqlite import SqliteRefs
 
@@ -190,13 +190,13 @@ def test_check_fails_on_damage(tmp_path, victim, problem, harm):
 
 def test_check_fails_on_a_pack_that_is_damaged_in_the_refs(tmp_path, monkeypatch):
     monkeypatch.setattr(
-        Packs, "may_ride", property(lambda _: True, lambda *_: None), raising=False
+        Packs, "may_inline", property(lambda _: True, lambda *_: None), raising=False
     )  # As in a cluster.
     hedgerow.connect(tmp_path).create_branch("main").import_rows(rows("a"))
-    (name,) = riding(tmp_path)
+    (name,) = inline(tmp_path)
     assert run("check", "--store", tmp_path)[0] == 0
     with closing(sqlite3.connect(tmp_path / "refs.sqlite")) as db, db:
-        db.create_function("digest", 2, sqlite_checks.digest)  # As if it was damaged before it was stored.
+        db.create_function("digest", 2, sqlite_commits.digest)  # As if it was damaged before it was stored.
         db.execute("UPDATE refs SET value = substr(value, 2) WHERE key = ?", [f"pack/{name}"])
         db.execute("UPDATE refs SET checksum = digest(CAST(key AS BLOB), value) + revision")
 

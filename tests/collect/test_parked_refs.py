@@ -85,7 +85,7 @@ def test_parked_names_stay_taken_and_deleted_ones_stay_gone(store, tmp_path):
 
 @pytest.mark.parametrize("which", [0, -1], ids=["leaf", "root"])
 def test_a_lost_table_fails_check_and_gc(store, tmp_path, monkeypatch, which):
-    monkeypatch.setattr("hedgerow.service.handlers.collection._TRIES", 1)
+    monkeypatch.setattr("hedgerow.service.handlers.maintenance._TRIES", 1)
     [path] = tmp_path.glob(f"objects/*/{park(tmp_path)[which]}")
     os.remove(path)
     before = set(tmp_path.glob("objects/0*/*"))

@@ -26,7 +26,7 @@ def doubting(store, monkeypatch):  # noqa: F811
 
 
 def test_refs_are_parked_after_a_replaced_table_has_gone(doubting, tmp_path, monkeypatch):
-    monkeypatch.setattr("hedgerow.collect.replaced.MOST_KEPT", 0)
+    monkeypatch.setattr("hedgerow.collect.retention.MOST_KEPT", 0)
     for round in range(3):
         for number in range(12):
             doubting.create_branch(f"more/{round}/{number}", "main")

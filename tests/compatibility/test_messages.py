@@ -12,7 +12,7 @@ from hedgerow.cluster import upgrades
 from hedgerow.cluster.calls.methods import Method
 from hedgerow.cluster.journal import segments
 from hedgerow.cluster.map import changes, record
-from hedgerow.cluster.map.first import first_map
+from hedgerow.cluster.map.cluster_file import first_map
 from hedgerow.cluster.map.record import Map, Share, WrongVersion
 from hedgerow.cluster.node.status import NodeReport
 from hedgerow.cluster.settings import setup

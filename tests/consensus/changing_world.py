@@ -5,7 +5,7 @@ from string import ascii_uppercase
 from journal_world import EMPTY, FOREIGN, SEED, Node
 
 from hedgerow.cluster.journal.consensus.chain import BLANK
-from hedgerow.cluster.journal.consensus.steps import Goal
+from hedgerow.cluster.journal.consensus.voters import Goal
 
 
 class Following:

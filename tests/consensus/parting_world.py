@@ -1,4 +1,4 @@
-"""The simulator's members with the cluster's map, `Membership` and `Hindsight`, where a second history may start.
+"""The simulator's members with the cluster's map, `Membership` and `StaleDiskCheck`, where a second history may start.
 
 The first history to be committed is the true one. Only its leaders are held to their answers, and given new machines.
 """
@@ -11,8 +11,7 @@ from msgspec.structs import replace
 
 from hedgerow.cluster.journal.consensus.chain import BLANK
 from hedgerow.cluster.journal.consensus.member import Member
-from hedgerow.cluster.journal.hindsight import Hindsight
-from hedgerow.cluster.journal.membership import Membership
+from hedgerow.cluster.journal.membership import Membership, StaleDiskCheck
 from hedgerow.cluster.map.record import Machine, Map
 from hedgerow.storage.refs import MAP
 
@@ -32,7 +31,7 @@ class Parting(World):
         if not node.member:
             super().start(node)
             live = self.lives.setdefault(node.name, SimpleNamespace(map=self._first_map))
-            self._parts[node] = Hindsight(FILE, node.member, live), Membership(node.member, live)
+            self._parts[node] = StaleDiskCheck(FILE, node.member, live), Membership(node.member, live)
 
     def _tick(self, node):
         for part in self._parts[node]:
@@ -186,7 +185,7 @@ class AnyDisks(PastVoters):
     def _note_commits(self, node):
         if node.member.replica.chain.committed != BLANK:
             super()._note_commits(node)
-        self.seen["rivals"] |= bool(node.member.replica.kinship.rivals)
+        self.seen["rivals"] |= bool(node.member.replica.ancestry.rivals)
 
     def _is_true(self, node):
         return False

@@ -131,9 +131,9 @@ def test_a_majority_serves_again_after_restarts_beside_dead_members(size, dead, 
 def test_giving_up_a_member_keeps_the_leader_and_its_reign():
     story = Story()
     (leader,) = story.leaders()
-    reign = leader.member.replica.reign
+    leader_term = leader.member.replica.leader_term
     bury(story, followers(story)[0])
-    assert leader.member.replica.reign == reign
+    assert leader.member.replica.leader_term == leader_term
 
 
 def test_a_member_that_was_paused_for_less_than_that_makes_a_majority_as_it_wakes():

@@ -11,10 +11,11 @@ from test_journal_simulation import STORM_MILLISECONDS, plant
 from test_late_away_marks import Lockstep, leads
 from test_witnesses import Witnessed
 
-from hedgerow.cluster.journal.consensus import messages, replica, steps
+from hedgerow.cluster.journal.consensus import messages, replica
+from hedgerow.cluster.journal.consensus import voters as consensus_voters
 from hedgerow.cluster.journal.consensus.election import Order
 from hedgerow.cluster.journal.consensus.messages import AWAY, Append, Poll, Report, Vote, VoteRequest
-from hedgerow.cluster.journal.consensus.steps import Goal
+from hedgerow.cluster.journal.consensus.voters import Goal
 
 KINDS = [], [Witnessed], [Absences], [Absences, Witnessed]
 WORLDS = [type("World", (Changing, *kind, World), {}) for kind in KINDS]
@@ -36,7 +37,7 @@ def test_members_keep_one_history_while_the_voters_change(first):
 
 MUTATIONS = {
     "several voters change at once": (
-        steps,
+        consensus_voters,
         "choices = [\n",
         "choices = [*[set(self.wanted)] * (self.wanted != now and leader in self.wanted),\n",
     ),
@@ -296,10 +297,10 @@ def test_a_founder_that_has_started_a_stale_journal_stops_for_good_at_one_word_f
     world.run(2000)
     founder, leader = (it.member.replica for it in world.leaders())
     leader.leadership.hurry()
-    said = dict(leader.leadership.letters(0))["A"], leader._report("A"), Poll(leader.kinship.line())
+    said = dict(leader.leadership.letters(0))["A"], leader._report("A"), Poll(leader.ancestry.line())
     world._deliver(leader.me, "A", next(it for it in said if isinstance(it, kind)))
     promise = founder.standing.promise
-    assert not founder.reign
+    assert not founder.leader_term
     world.run(5000)
     assert founder.standing.promise == promise and "the voters have changed" in founder.election.waiting_for()
 

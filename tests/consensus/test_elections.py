@@ -49,7 +49,7 @@ def test_a_member_that_comes_and_goes_deposes_no_leader(size, way):
     for seed in range(5):
         world = Settled(seed, size)
         (leader,) = world.leaders()
-        reign, nodes = leader.member.replica.reign, world.nodes.values()
+        leader_term, nodes = leader.member.replica.leader_term, world.nodes.values()
         flapper = next(node for node in nodes if node is not leader)
         for _ in range(10):
             length = world.random.randint(50, 1500)
@@ -62,7 +62,7 @@ def test_a_member_that_comes_and_goes_deposes_no_leader(size, way):
             end = world.now + length + world.random.randint(20, 400)
             while world.now < end:
                 assert world.until_a_write() <= 100
-        assert leader.member.replica.reign == reign
+        assert leader.member.replica.leader_term == leader_term
 
 
 @pytest.mark.parametrize("seed", range(10))
@@ -116,8 +116,8 @@ def test_only_a_majority_and_one_get_each_batch_at_once_and_the_rest_soon_stand_
 def test_a_leader_stays_through_a_short_pause_of_all_its_followers(seed):
     world = Settled(seed, 3)
     (leader,) = world.leaders()
-    reign = leader.member.replica.reign
+    leader_term = leader.member.replica.leader_term
     for node in world.nodes.values():
         node.paused_until = world.now + 750 * (node is not leader)
     world.serve(2000)
-    assert leader.member.replica.reign == reign
+    assert leader.member.replica.leader_term == leader_term

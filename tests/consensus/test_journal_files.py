@@ -8,9 +8,8 @@ import msgspec
 import pytest
 
 from hedgerow.cluster.journal.consensus import files as files_module
-from hedgerow.cluster.journal.consensus.chain import BLANK, Ancestry, Batch, Position, Term
+from hedgerow.cluster.journal.consensus.chain import BLANK, Ancestry, Batch, Position, Step, Term
 from hedgerow.cluster.journal.consensus.files import Files, Image, exists, found
-from hedgerow.cluster.journal.consensus.lineage import Step
 from hedgerow.cluster.journal.consensus.member import Member, store_id
 from hedgerow.cluster.journal.consensus.messages import Snapshot, Standing, Write
 from hedgerow.format import records

@@ -8,7 +8,7 @@ from hedgerow.cluster.journal.consensus.election import Election, Order
 from hedgerow.cluster.journal.consensus.leadership import Leadership
 from hedgerow.cluster.journal.consensus.member import FAILED, Member
 from hedgerow.cluster.journal.consensus.messages import Ack, Append, Standing, Vote, VoteRequest
-from hedgerow.storage.refs import REIGN
+from hedgerow.storage.refs import LEADER_TERM
 
 
 def accepts(member, request):
@@ -148,7 +148,7 @@ def test_a_leader_without_a_majority_fails_its_callers():
 def test_a_member_that_restarts_does_not_change_the_leader():
     story = Story(5)
     (leader,) = story.leaders()
-    reign = leader.member.replica.reign
+    leader_term = leader.member.replica.leader_term
     for node in story.nodes.values():
         if node is not leader:
             story.crash(node)
@@ -156,25 +156,27 @@ def test_a_member_that_restarts_does_not_change_the_leader():
             story.start(node)
             assert story.put(b"more") is not FAILED
             assert node.member.replica.is_voter
-    assert leader.member.replica.reign == reign
+    assert leader.member.replica.leader_term == leader_term
 
 
 def test_a_peek_guards_a_commit_only_within_its_reign():
     story = Story()
 
-    def try_with(reign):
+    def try_with(leader_term):
         (leader,), answers = story.leaders(), []
-        story._step(leader, leader.member, leader.member.commit, {REIGN: reign}, {}, answers.append)
+        story._step(
+            leader, leader.member, leader.member.commit, {LEADER_TERM: leader_term}, {}, answers.append
+        )
         story.run(100)
         return answers[0]
 
     (first,) = story.leaders()
-    (_, reign), row = first.member.peek([REIGN, "k"])
+    (_, leader_term), row = first.member.peek([LEADER_TERM, "k"])
     assert row == (b"kept", story.written)
-    assert try_with(reign)
+    assert try_with(leader_term)
     story.crash(first)
     story.run(2000)
-    assert try_with(reign) is None
+    assert try_with(leader_term) is None
 
 
 @pytest.mark.parametrize("has_rule", [True, False])

@@ -12,11 +12,11 @@ from test_away_seats import bury
 from test_journal_scenarios import Story
 from test_journal_simulation import STORM_MILLISECONDS, plant
 
-from hedgerow.cluster.journal.consensus import chain, kinship
+from hedgerow.cluster.journal.consensus import ancestry, chain
 from hedgerow.cluster.journal.consensus.chain import Batch, Chain, Position
 from hedgerow.cluster.journal.consensus.election import Order
 from hedgerow.cluster.journal.consensus.messages import Poll, Standing
-from hedgerow.cluster.journal.consensus.steps import Goal
+from hedgerow.cluster.journal.consensus.voters import Goal
 from hedgerow.cluster.map.record import Map
 from hedgerow.storage.refs import MAP
 
@@ -43,7 +43,7 @@ def test_an_intact_minority_keeps_its_journal_while_an_old_majority_changes_the_
     is_planted, monkeypatch
 ):
     if is_planted:
-        plant(monkeypatch, kinship, "(self._find_out_if_stale(snapshot) or", "(True or")
+        plant(monkeypatch, ancestry, "(self._find_out_if_stale(snapshot) or", "(True or")
     seen = Counter()
     with pytest.raises(AssertionError, match="an intact journal") if is_planted else nullcontext():
         for seed in range(12):
@@ -60,7 +60,7 @@ def test_an_intact_minority_keeps_its_journal_while_an_old_majority_changes_the_
     ],
 )
 def test_the_storms_notice_a_rule_that_is_taken_out(old, new, words, monkeypatch):
-    plant(monkeypatch, kinship, old, new)
+    plant(monkeypatch, ancestry, old, new)
     with pytest.raises(AssertionError, match=words):
         for seed in range(200):
             storm(PastVoters, seed)
@@ -163,8 +163,8 @@ def test_outdated_founders_elect_no_empty_one():
     for node, disk in old.items():
         world.put_back(node, disk)
         world.start(node)
-        node.member.receive("D", Poll(world.nodes["D"].member.replica.kinship.line()))
-        node.member.replica.kinship.rumoured_term = 0  # D's node had yet to read the map.
+        node.member.receive("D", Poll(world.nodes["D"].member.replica.ancestry.line()))
+        node.member.replica.ancestry.rumoured_term = 0  # D's node had yet to read the map.
     world.run(5000)
     assert world.nodes["A"].member.replica.standing.promise == 0
 
@@ -177,7 +177,7 @@ def test_if_both_sides_have_changed_their_voters_neither_gives_way():
     world._cut.clear()
     world.run(5000)
     assert (holders(world, "true"), holders(world, "stale")) == ("BC", "ADE")
-    assert len(world.leaders()) == 2 and world.nodes["A"].member.replica.kinship.rivals
+    assert len(world.leaders()) == 2 and world.nodes["A"].member.replica.ancestry.rivals
 
 
 def test_a_salvage_of_the_stale_store_wins_and_the_others_keep_their_files():
@@ -208,7 +208,7 @@ def test_a_majority_on_old_disks_does_not_overwrite_the_one_intact_journal(true_
     c.disk = intact
     story.start(c)
     story.run(10_000)
-    assert c.member.table.get("k")[0] == b"true" and c.member.replica.kinship.rivals
+    assert c.member.table.get("k")[0] == b"true" and c.member.replica.ancestry.rivals
     assert story.values() == {b"true", b"stale"} and story.leaders()
     story.restart(C=EMPTY)
     assert story.values() == {b"stale"}
@@ -276,7 +276,7 @@ def test_nor_one_that_grows_until_its_old_disks_look_like_a_minority(seed):
         restart(world, names)
         world.run(3000)
         assert (holders(world, "with C"), holders(world, "grown")) == ("C", "ABDEFG")
-        assert world.leaders() and world.nodes["C"].member.replica.kinship.rivals
+        assert world.leaders() and world.nodes["C"].member.replica.ancestry.rivals
 
 
 @pytest.mark.parametrize("seed", range(5))

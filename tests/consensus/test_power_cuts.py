@@ -9,13 +9,12 @@ from types import SimpleNamespace
 import pytest
 from test_journal_scenarios import Story
 
-from hedgerow.cluster.journal import high_water
+from hedgerow.cluster.journal import disk
 from hedgerow.cluster.journal.consensus import files
 from hedgerow.cluster.journal.consensus.chain import BLANK, Batch
 from hedgerow.cluster.journal.consensus.member import Member
 from hedgerow.cluster.journal.consensus.messages import Standing, Synced, Write
-from hedgerow.cluster.journal.disk import Disk
-from hedgerow.cluster.journal.high_water import HighWater
+from hedgerow.cluster.journal.disk import Disk, HighWater
 
 
 class Powered(Story):
@@ -23,8 +22,8 @@ class Powered(Story):
 
     def __init__(self, folder, monkeypatch, size=3):
         self._folder, self._notes, self._durable, self._named = folder, {}, {}, set()
-        monkeypatch.setattr(high_water, "os", SimpleNamespace(**vars(os) | {"pwrite": self._pwrite}))
-        monkeypatch.setattr(high_water, "sync_folder", lambda it: self._named.update(it.iterdir()))
+        monkeypatch.setattr(disk, "os", SimpleNamespace(**vars(os) | {"pwrite": self._pwrite}))
+        monkeypatch.setattr(disk, "sync_folder", lambda it: self._named.update(it.iterdir()))
         super().__init__(size)
 
     def _pwrite(self, descriptor, data, offset):
@@ -99,7 +98,7 @@ def test_so_it_does_with_one_that_its_last_life_had_only_synced(tmp_path):
 
 
 def test_a_note_that_is_deleted_under_its_member_is_made_again(tmp_path, monkeypatch):
-    monkeypatch.setattr(high_water, "_LOOK_SECONDS", 0)
+    monkeypatch.setattr(disk, "_LOOK_SECONDS", 0)
     story = Powered(tmp_path, monkeypatch, 1)
     old = story.nodes["A"].disk
     (tmp_path / "A/high-water").unlink()

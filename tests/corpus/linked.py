@@ -12,8 +12,8 @@ from corpora import encode, jsonl, wav, write
 import hedgerow
 from hedgerow.cli import main
 from hedgerow.corpus import import_corpus
-from hedgerow.format.links import LINK
-from hedgerow.service.uploads import ImportKeyed
+from hedgerow.format.payloads import LINK
+from hedgerow.service.audio import ImportKeyed
 
 CLIPS = {
     "small": wav(1, 0.05),

@@ -14,7 +14,7 @@ from hedgerow import SourceChanged, Unavailable
 from hedgerow.client.admin import links
 from hedgerow.client.links import sources
 from hedgerow.corpus import attach_file, import_corpus, versions
-from hedgerow.util.giving_up import Interest
+from hedgerow.util.threads import Interest
 
 CLIPS = {f"{n}.wav": wav(n) for n in range(3)}
 

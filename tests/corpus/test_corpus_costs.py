@@ -15,7 +15,7 @@ from hedgerow.client.snapshot import Snapshot
 from hedgerow.corpus import import_corpus, payloads, writes
 from hedgerow.corpus.held import Held
 from hedgerow.engine.data.segments import Segments
-from hedgerow.format import recordings
+from hedgerow.format import segment
 
 MANY = 5000
 CLIPS = {"c/t.csv": "wav,text\nx/a.wav,one\nx/b.wav,two\n", "c/x/a.wav": "a", "c/x/b.wav": "b"}
@@ -86,7 +86,7 @@ def test_a_new_part_of_a_recording_reads_few_ids(tmp_path, monkeypatch, name, ta
 @pytest.mark.parametrize("seed", range(12))
 def test_the_parts_that_are_listed_are_those_that_a_scan_finds(tmp_path, monkeypatch, seed):
     draw, store = random.Random(seed), hedgerow.connect(tmp_path / "store")
-    monkeypatch.setattr(recordings, "MOST_LISTED", draw.choice([0, 3, 256]))
+    monkeypatch.setattr(segment, "MOST_LISTED", draw.choice([0, 3, 256]))
     for limit in "PAGE_SEGMENTS", "PAGE_ROWS", "_STEP_SEGMENTS":
         monkeypatch.setattr(f"hedgerow.engine.reading.recordings.{limit}", draw.choice([1, 2, 5, 1000]))
     names = ["a", "b.1", "é", "x@y", ""]
@@ -108,7 +108,7 @@ def test_the_parts_that_are_listed_are_those_that_a_scan_finds(tmp_path, monkeyp
     for ref in "main", store.pin("main", "some", where="id < 'd/b'").id:
         ids = store.snapshot(ref).scan(["id"]).read_all()["id"].to_pylist()
         for name in names:
-            found = Held(store, ref).parts_of(recordings.hashes([f"{name}.wav"]))
+            found = Held(store, ref).parts_of(segment.recording_hashes([f"{name}.wav"]))
             pattern = rf"(.*/)?{re.escape(name)}\.\w+@\d[^@]*"
             assert sorted(chain(*found)) == sorted(id for id in ids if re.fullmatch(pattern, id))
 

@@ -106,7 +106,7 @@ def test_a_withdrawn_part_stays_out_whether_it_is_cut_or_not(lab, whole):
 def test_a_part_is_found_under_another_path_and_another_end(lab, monkeypatch, prefix, name, is_listed):
     """The entries of earlier formats list no recordings."""
     if not is_listed:
-        monkeypatch.setattr("hedgerow.format.recordings.listed", lambda _: None)
+        monkeypatch.setattr("hedgerow.format.segment.listed_recordings", lambda _: None)
     files = {"x/t.csv": f"path,start,end\n{name},1.0,2.0\n{name},2.0,3.0\n", f"x/{name}": wav(0, 4)}
     kept, gone = sorted(lab.load(files, "x/t.csv", id_prefix=prefix))
     lab.store.branch("main").remove([gone])

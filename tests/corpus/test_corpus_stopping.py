@@ -10,7 +10,7 @@ from recordings import made, sweep
 
 from hedgerow.corpus import cutting, shelf
 from hedgerow.corpus.model import Segment
-from hedgerow.util.giving_up import Interest
+from hedgerow.util.threads import Interest
 
 
 @pytest.mark.parametrize("make", [lambda: made("webm", "libopus"), lambda: encode(sweep(3), "OGG")])

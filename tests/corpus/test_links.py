@@ -20,10 +20,9 @@ from hedgerow import Conflict, InvalidInput, SourceChanged, Unauthorized
 from hedgerow.backup import losses
 from hedgerow.client.admin import links
 from hedgerow.corpus import export_snapshot, import_corpus
-from hedgerow.engine.branching import restricting
-from hedgerow.format.links import Link
-from hedgerow.format.payloads import key_of
-from hedgerow.service.links import Absorb
+from hedgerow.engine.branching import naming
+from hedgerow.format.payloads import Link, key_of
+from hedgerow.service.audio import Absorb
 
 LARGE = key_of(CLIPS["large"])
 LONG = pc.binary_length(pc.field("payload")) > 10_000
@@ -487,7 +486,7 @@ def test_a_review_names_linked_clips_as_stored_ones_and_absorbs_none(alone, n):
 
 
 def test_a_restricted_ref_takes_the_links_of_its_own_audio_once_they_are_absorbed(alone, n, monkeypatch):
-    monkeypatch.setattr(restricting, "FRESH_SECONDS", -restricting._MARGIN_SECONDS)
+    monkeypatch.setattr(naming, "FRESH_SECONDS", -naming._MARGIN_SECONDS)
     alone.run("restrict", n.own)
     alone.load()
     alone.load("own", link=False)

@@ -9,8 +9,7 @@ import pytest
 
 import hedgerow
 from hedgerow.client.admin import links
-from hedgerow.format.links import LINK, Link
-from hedgerow.format.payloads import key_of
+from hedgerow.format.payloads import LINK, Link, key_of
 from hedgerow.service import messages
 
 AUDIO = {"p": b"p" * 10, "q": b"q" * 9000}

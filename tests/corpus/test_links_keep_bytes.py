@@ -10,8 +10,7 @@ from linked import CLIPS, Linked, clips
 import hedgerow
 from hedgerow import HedgerowError
 from hedgerow.client.admin import links
-from hedgerow.format.links import UNREAD, Link
-from hedgerow.format.payloads import key_of
+from hedgerow.format.payloads import UNREAD, Link, key_of
 from hedgerow.format.segment import MAX_ROWS
 from hedgerow.index import shard
 

@@ -8,8 +8,8 @@ from enrich_rig import double, ids, load, missing, once
 
 from hedgerow import EnrichmentReport
 from hedgerow.engine.drafting.draft import Draft
-from hedgerow.format import detaches
-from hedgerow.format.detaches import Detached
+from hedgerow.format import change
+from hedgerow.format.change import Detached
 
 
 @pytest.fixture
@@ -96,7 +96,7 @@ def test_a_record_that_is_cut_short_only_covers_more(monkeypatch):
     rows = np.arange(200)
     anchors = np.array([3, 4, 5, 7, 50, 52, 150])
     assert rows[Detached.of("p", None, anchors).covers(rows)].tolist() == anchors.tolist()
-    monkeypatch.setattr(detaches, "MOST_RANGES", 3)
+    monkeypatch.setattr(change, "MOST_RANGES", 3)
     assert rows[Detached.of("p", None, anchors).covers(rows)].tolist() == [3, 4, 5, 6, 7, 50, 51, 52, 150]
 
 

@@ -10,11 +10,11 @@ import pytest
 
 import hedgerow
 from hedgerow import Conflict, EnrichmentReport
-from hedgerow.client.reading import stale as asking
+from hedgerow.client.reading import questions
 from hedgerow.engine.cells import staleness
 from hedgerow.engine.drafting.draft import Draft
+from hedgerow.engine.reading import stale as reading_stale
 from hedgerow.engine.reading import stale as stale_module
-from hedgerow.engine.reading import suspects
 
 
 @pytest.fixture
@@ -46,7 +46,7 @@ def value(store, column="norm/text", on="main"):
 
 def note_every_search(monkeypatch):
     monkeypatch.setattr(stale_module, "WORTH_NOTING", 0)
-    monkeypatch.setattr(asking, "reads_may_note", lambda _: True)
+    monkeypatch.setattr(questions, "reads_may_note", lambda _: True)
 
 
 def test_a_chain_converges_one_producer_at_a_time_and_a_pin_stays(store):
@@ -276,14 +276,14 @@ def test_a_copy_as_stored_has_no_stale_values(store, tmp_path):
 def test_a_search_looks_only_at_what_came_since_the_last_run(embedded, monkeypatch):
     rig.load(embedded, "main", 200)
     embedded.enrich("main", "p", ["y"], rig.double, batch_size=2)
-    since, looked = suspects.since, []
+    since, looked = reading_stale.suspects_since, []
 
     async def counted(*args):
         found = await since(*args)
         looked.append((found.segments, len(found.rows)))
         return found
 
-    monkeypatch.setattr(suspects, "since", counted)
+    monkeypatch.setattr(reading_stale, "suspects_since", counted)
     embedded.branch("main").import_rows({"id": rig.ids(3), "x": [-1] * 3}, replace=True)
     assert stale(embedded, "p", key="y") == rig.ids(3)
     [(segments, rows)] = looked
@@ -294,8 +294,8 @@ def test_a_search_looks_only_at_what_came_since_the_last_run(embedded, monkeypat
 def test_branches_that_come_and_go_leave_the_trunk_its_check(store, monkeypatch):
     note_every_search(monkeypatch)
     monkeypatch.setattr(staleness, "_MOST_CHECKS", 3)
-    since, checks = suspects.since, []
-    monkeypatch.setattr(suspects, "since", lambda *args: checks.append(args[2]) or since(*args))
+    since, checks = reading_stale.suspects_since, []
+    monkeypatch.setattr(reading_stale, "suspects_since", lambda *args: checks.append(args[2]) or since(*args))
     run(store)
     for name in "vwxyz":
         store.create_branch(name, source="main")

@@ -8,8 +8,7 @@ import pytest
 
 from faults import fragments
 from faults.census import Census
-from hedgerow.storage.coding.fragments import Fragment, stored
-from hedgerow.storage.coding.keys import Held, key_of
+from hedgerow.storage.coding.fragments import Fragment, Held, key_of, stored
 from hedgerow.storage.coding.pieces import Cut
 from hedgerow.storage.object_logs import LoggedObjects
 from hedgerow.storage.objects import object_name

@@ -14,8 +14,7 @@ import pytest
 import hedgerow
 from faults import files, injections, revisions
 from faults.clusters import LoopbackCluster
-from hedgerow.cluster.journal.consensus import frames
-from hedgerow.cluster.journal.consensus.files import Files
+from hedgerow.cluster.journal.consensus.files import Files, frame, unframe
 
 MIB = 1 << 20
 HARMS = [files.flip, files.truncate, files.delete]
@@ -89,10 +88,8 @@ def test_an_aimed_flip_changes_what_a_hot_key_resolves_to(tmp_path, member, keys
 
     shutil.copytree(member / "journal", tmp_path / "journal")
     path = max(tmp_path.glob(revisions.BATCHES))
-    head = len(frames.frame(b"", 0))
-    limits = list(
-        accumulate((head + len(each) for each in frames.unframe(path.read_bytes()).payloads), initial=0)
-    )
+    head = len(frame(b"", 0))
+    limits = list(accumulate((head + len(each) for each in unframe(path.read_bytes()).payloads), initial=0))
     spans = [(start + head, end) for start, end in pairwise(limits)]
     ends, values = decoded()
     revisions.Flipper(tmp_path, keys, aim, random.Random(0)).strike()

@@ -6,14 +6,14 @@ import time
 import pytest
 
 from faults.holds import logged_holds
-from hedgerow.cluster.journal import holds
+from hedgerow.cluster.journal import stalls
 
 
 def test_a_planted_hold_is_found(tmp_path, caplog):
     async def hold_the_loop():
-        watch = holds.Holds()
+        watch = stalls.Holds()
         began = time.process_time()
-        while time.process_time() < began + 1.5 * holds.MOST_SECONDS:
+        while time.process_time() < began + 1.5 * stalls.MOST_SECONDS:
             pass
         await asyncio.sleep(0.05)
         return watch

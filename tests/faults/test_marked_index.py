@@ -9,7 +9,7 @@ import pytest
 from refs_rig import eventually
 
 from faults.clusters import LoopbackCluster
-from hedgerow.cluster.settings import ports, setup
+from hedgerow.cluster.settings import setup
 
 MARKS = {1: False, 2: True, 3: True}
 ROWS = 300
@@ -19,7 +19,7 @@ ROWS = 300
 def cluster(tmp_path):
     nodes = [
         {"name": f"node{node}", "host": "127.0.0.1", "port": port, "data": f"node{node}", "index": marked}
-        for (node, marked), port in zip(MARKS.items(), ports.reserve(tmp_path, len(MARKS)), strict=True)
+        for (node, marked), port in zip(MARKS.items(), setup.reserve(tmp_path, len(MARKS)), strict=True)
     ]
     setup.create(tmp_path, {"cores": 1}, nodes, zones=1)
     with closing(LoopbackCluster(tmp_path, len(MARKS))) as cluster:

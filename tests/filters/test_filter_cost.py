@@ -6,7 +6,7 @@ import pytest
 
 from hedgerow import InvalidInput
 from hedgerow.filters import parse
-from hedgerow.filters.cost import pattern_size
+from hedgerow.filters.fitting import pattern_size
 
 PAYLOAD = pc.field("payload")
 

@@ -21,7 +21,7 @@ from msgspec import json as wide_json
 
 import hedgerow
 from hedgerow.cluster import local
-from hedgerow.collect import archive, compaction, keys, logparts, shelving
+from hedgerow.collect import archive, compaction, keys, logparts
 from hedgerow.collect.routine import Collector
 from hedgerow.engine import core
 from hedgerow.engine.data.segment_log import BLOCK
@@ -45,7 +45,7 @@ async def fill_a_shelf(engine) -> None:
         changes[log_key(last)], end = encode(LogPart(end + 1, [None] * (last - end))), last
     await engine.refs.commit({}, changes | {LOG_END: encode(end)})
     await logparts.move_out(engine, shelves.ENTRIES)
-    await shelving.shelve(engine, 2 * shelves.ENTRIES)
+    await logparts.shelve(engine, 2 * shelves.ENTRIES)
 
 
 def doubled(rows):

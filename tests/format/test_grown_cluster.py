@@ -10,7 +10,7 @@ from make_grown_fixture import FIXTURES
 
 import hedgerow
 from hedgerow.cluster import local
-from hedgerow.cluster.settings import ports, setup
+from hedgerow.cluster.settings import setup
 from hedgerow.cluster.settings.secrets import Secrets
 
 sys.path.append(str(Path(__file__).parents[1] / "identity"))
@@ -33,7 +33,7 @@ def unpack(fixture, folder):
         packed.extractall(folder)
     founder, *added = (
         {"name": f"node{number}", "host": "127.0.0.1", "port": port, "data": f"node{number}"}
-        for number, port in enumerate(ports.reserve(folder, 3), 1)
+        for number, port in enumerate(setup.reserve(folder, 3), 1)
     )
     secrets = Secrets(setup.create(folder, {"cores": 1}, [founder]).secrets)
     secrets.founding_permit_path.unlink()

@@ -16,7 +16,7 @@ from make_forms_fixture import CLUSTER, IDS, TEAM_TOKEN, answers, lasting, store
 
 import hedgerow
 from hedgerow.cluster import local
-from hedgerow.cluster.settings import ports, setup
+from hedgerow.cluster.settings import setup
 from hedgerow.cluster.settings.secrets import Secrets
 
 
@@ -27,7 +27,7 @@ def folder(request, tmp_path):
         names = [name for name in NODES if name in packed.getnames()]
     nodes = [
         {"name": name, "host": "127.0.0.1", "port": port, "data": name}
-        for name, port in zip(names, ports.reserve(tmp_path, len(names)), strict=True)
+        for name, port in zip(names, setup.reserve(tmp_path, len(names)), strict=True)
     ]
     secrets = Secrets(setup.create(tmp_path, {"cores": 1}, nodes).secrets)
     secrets.founding_permit_path.unlink()

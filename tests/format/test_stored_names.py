@@ -5,8 +5,8 @@ import pytest
 from hedgerow import errors
 from hedgerow.api.outcomes import Failure
 from hedgerow.service import handlers, messages, registry  # noqa: F401
+from hedgerow.service.audio import ImportKeyed
 from hedgerow.service.fingerprints import STORED_NAMES, fingerprint
-from hedgerow.service.uploads import ImportKeyed
 
 GOLDEN = [
     (messages.CreateRef("branch", "a", None, op_id="o"), "8df4569acbc872b19c4e53a1e4317cca"),

@@ -7,7 +7,7 @@ from make_forms_fixture import fill_a_shelf
 from spec_reader import Folder
 
 import hedgerow
-from hedgerow.collect import logparts, shelving
+from hedgerow.collect import logparts
 from hedgerow.folder.opening import open_folder
 from hedgerow.format import shelves
 
@@ -28,7 +28,7 @@ def test_a_shelf_reads_by_the_specification(tmp_path):
         assert look() == (0, [1, 2])
         await logparts.erase(engine, [2])
         assert look() == (1, [1])
-        await shelving.shelve(engine, 2 * shelves.ENTRIES)
+        await logparts.shelve(engine, 2 * shelves.ENTRIES)
         assert look() == (0, [1])
 
     asyncio.run(story())

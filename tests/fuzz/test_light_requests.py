@@ -12,8 +12,8 @@ import pytest
 from hedgerow import values
 from hedgerow.engine.operations.intake import take_in
 from hedgerow.errors import InvalidInput
-from hedgerow.format import recordings, segment
-from hedgerow.service import light_columns, wire
+from hedgerow.format import segment
+from hedgerow.service import wire
 from hedgerow.service.messages import ImportRows
 
 ROWS = 600
@@ -43,7 +43,7 @@ def as_a_write(table):
 
 def body_of(*columns):
     light = msgspec.msgpack.encode(columns)
-    return b"\1\0\0\0\xc0\0\0\0" + light_columns.START + len(light).to_bytes(4, "little") + light
+    return b"\1\0\0\0\xc0\0\0\0" + wire.START + len(light).to_bytes(4, "little") + light
 
 
 @pytest.mark.parametrize("name", TABLES)
@@ -120,7 +120,7 @@ def test_columns_share_one_limit():
 def test_a_column_may_list_only_as_many_pages_as_it_could_have():
     column = values.Light("string", 1, 5, [-32] * 1000, [0, 13], b"")
     with pytest.raises(msgspec.ValidationError, match="length"):  # Before it has made a number of each.
-        light_columns.decode(msgspec.msgpack.encode([values.Placed(0, "id", column)]), None)
+        wire.decode_light(msgspec.msgpack.encode([values.Placed(0, "id", column)]), None)
     most = pa.table({"v": [b"", random.Random(0).randbytes(values.PAGE_BYTES - 7)] * 63 + [b""]})
     assert len(as_a_write(most).light[0].column.starts) == 128
 
@@ -134,7 +134,7 @@ def test_columns_of_different_lengths_are_refused():
 
 def uncut_body(rows, *columns):
     light = msgspec.msgpack.encode([rows, columns])
-    return b"\1\0\0\0\xc0\0\0\0" + light_columns.UNCUT_START + len(light).to_bytes(4, "little") + light
+    return b"\1\0\0\0\xc0\0\0\0" + wire.UNCUT_START + len(light).to_bytes(4, "little") + light
 
 
 def test_the_uncut_pages_of_older_clients_are_read_within_the_same_limit():
@@ -152,7 +152,7 @@ def test_the_uncut_pages_of_older_clients_are_read_within_the_same_limit():
 @pytest.mark.parametrize("last", ["0" * 31 + "x", "talks/7.wav@1+2"])
 def test_pages_name_the_recordings_that_their_array_does(spell, last):
     ids = pa.chunked_array([[*map(spell, range(3000)), last]])
-    assert recordings.listed(values.Light.of(ids)) == recordings.listed(ids.chunk(0))
+    assert segment.listed_recordings(values.Light.of(ids)) == segment.listed_recordings(ids.chunk(0))
 
 
 def test_damage_is_refused_as_bad_input():

@@ -20,7 +20,7 @@ from hedgerow.cluster import local
 from hedgerow.cluster.journal.consensus.files import Files
 from hedgerow.cluster.journal.consensus.key_map import KeyMap
 from hedgerow.cluster.replicas.store import open_bucket
-from hedgerow.cluster.settings import ports, setup
+from hedgerow.cluster.settings import setup
 from hedgerow.cluster.settings.config import Cluster
 from hedgerow.format import pack, records
 from hedgerow.service.messages import GetEpoch
@@ -51,7 +51,7 @@ class Lab:
         folder.mkdir()
         nodes = [
             {"name": f"node{number}", "host": "127.0.0.1", "port": port, "data": f"node{number}"}
-            for number, port in enumerate(ports.reserve(folder, size), 1)
+            for number, port in enumerate(setup.reserve(folder, size), 1)
         ]
         self.url = setup.client_url(setup.create(folder, {"cores": 1}, nodes).nodes)
         self.token = (folder / "secrets/admin.token").read_text().strip()
@@ -231,7 +231,7 @@ def test_a_journal_is_restored_under_running_workers(lab, tmp_path):
         node.resume()
 
     (one := lab()).write("a")
-    eventually(lambda: len(one.held()) == 3)  # The root's pack, the segment, and the pack that rode.
+    eventually(lambda: len(one.held()) == 3)  # The root's pack, the segment, and the pack that was inline.
     replace_journal(lambda journal: shutil.copytree(journal, tmp_path / "backup"))
     older = one.held()
     one.write("lost")
@@ -310,7 +310,7 @@ def test_a_front_that_is_paused_across_a_restore_spoils_nothing(lab, tmp_path):
 
 def test_a_salvage_needs_no_other_step(lab, tmp_path):
     (three := lab(3)).write("a")
-    eventually(lambda: three.count_packs() >= 2)  # Or the one that rode would count as newer.
+    eventually(lambda: three.count_packs() >= 2)  # Or the one that was inline would count as newer.
     three.down()
     older = three.held_anywhere()
     # Only a majority must have the pin, so the journal that survives is one that does.

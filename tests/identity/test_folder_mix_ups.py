@@ -10,7 +10,7 @@ from contextlib import closing
 
 import numpy as np
 import pytest
-from stored_packs import riding
+from stored_packs import inline
 
 import hedgerow
 from hedgerow.client import session
@@ -20,7 +20,7 @@ from hedgerow.folder import opening as folders
 from hedgerow.format import records
 from hedgerow.format.marks import Mark
 from hedgerow.index import run, table
-from hedgerow.index.checkpoints import checkpoint
+from hedgerow.index.feed import checkpoint
 from hedgerow.index.shard import Shard
 from hedgerow.storage.folder_refs import sqlite
 
@@ -78,7 +78,7 @@ def objects(path):
 
 
 def names(path):
-    return objects(path) | riding(path)
+    return objects(path) | inline(path)
 
 
 def unmark(path):

@@ -11,7 +11,7 @@ import hedgerow
 from hedgerow.collect import epochs
 from hedgerow.collect.routine import Collector
 from hedgerow.engine import identity
-from hedgerow.engine.incarnation import Replaced
+from hedgerow.engine.identity import Replaced
 from hedgerow.folder.opening import open_folder
 from hedgerow.service.handlers import imports
 

@@ -1,4 +1,4 @@
-"""The real holders, fronts and warden of the index, on a simulated network and log. Answers meet a full search."""
+"""The real holders, fronts and balancer of the index, on a simulated network and log. Answers meet a full search."""
 
 import asyncio
 import os
@@ -16,10 +16,10 @@ from world import MemoryObjects, MemoryRefs, SimulatedLoop
 
 from hedgerow.cluster.calls.peers import Chooser
 from hedgerow.cluster.indexing import ClusterIndex, ShardServer, folders, storing
+from hedgerow.cluster.indexing.balancer import Balancer
 from hedgerow.cluster.indexing.catalog import Catalog
-from hedgerow.cluster.indexing.home import home_handlers
+from hedgerow.cluster.indexing.folders import home_handlers
 from hedgerow.cluster.indexing.protocol import Questions
-from hedgerow.cluster.indexing.warden import Warden
 from hedgerow.cluster.map import shares
 from hedgerow.cluster.map.live import LiveMap, MemorySource
 from hedgerow.cluster.map.record import Layout, Machine, Map
@@ -194,9 +194,9 @@ class Network:
         async def logged():
             return len(self.log)
 
-        process = Process(self, "warden", self.map)
+        process = Process(self, "balancer", self.map)
         self.run(process.live.follow())
-        return self.run(Warden(process, lambda: True, logged).run())
+        return self.run(Balancer(process, lambda: True, logged).run())
 
     # As `Peers`.
 

@@ -6,7 +6,7 @@ import pytest
 
 from hedgerow.errors import Unavailable
 from hedgerow.index.feed import Feed
-from hedgerow.index.slots import ALL
+from hedgerow.index.interface import ALL
 
 
 class IntactLog:

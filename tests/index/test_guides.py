@@ -11,8 +11,8 @@ from test_shard import ModelLog, settled
 from hedgerow.format.claims import Claims, Squeezed, claim_addresses, pack_claims, squeeze, word_keys
 from hedgerow.index import cover, guides, table
 from hedgerow.index.chain import Link, Search, Sources
+from hedgerow.index.interface import ALL
 from hedgerow.index.shard import Shard
-from hedgerow.index.slots import ALL
 from hedgerow.index.table import Arrival, Memtable
 
 

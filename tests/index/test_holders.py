@@ -7,10 +7,10 @@ import numpy as np
 import pytest
 from index_world import simulator
 
-from hedgerow.cluster.indexing import beat, hearing
+from hedgerow.cluster.indexing import hearing, rounds
 from hedgerow.errors import Unavailable
 from hedgerow.format.claims import claim_addresses
-from hedgerow.index import crowds, table
+from hedgerow.index import chain, table
 
 simulate = pytest.fixture(simulator, name="simulate")
 
@@ -29,8 +29,8 @@ def test_a_write_asks_one_copy_and_nothing_is_fetched(simulate, zones):
 
 def keep_a_beat(monkeypatch):
     """As if the cluster were busy."""
-    monkeypatch.setattr(beat, "_BEAT_SECONDS", 1)
-    monkeypatch.setattr(beat, "_LONGEST_SECONDS", 0.05)
+    monkeypatch.setattr(rounds, "_BEAT_SECONDS", 1)
+    monkeypatch.setattr(rounds, "_LONGEST_SECONDS", 0.05)
 
 
 def test_in_a_busy_cluster_writes_share_their_messages(simulate, monkeypatch):
@@ -178,7 +178,7 @@ def test_a_shard_that_was_cut_off_does_not_wait_for_claims_that_it_missed(simula
     monkeypatch.setattr(table, "FULL_CLAIMS", 1 << 16)
     monkeypatch.setattr(hearing, "BLOCK", 4)
     monkeypatch.setattr(hearing, "_GRACE_SEGMENTS", 8)
-    monkeypatch.setattr("hedgerow.cluster.indexing.answering.MAX_LAG", 20)
+    monkeypatch.setattr("hedgerow.cluster.indexing.holding.MAX_LAG", 20)
 
     async def story(network):
         async def follow(first, upto):
@@ -202,7 +202,7 @@ def test_a_shard_that_was_cut_off_does_not_wait_for_claims_that_it_missed(simula
 
 
 def test_a_shard_copies_no_runs_that_lack_a_segment_which_is_back(simulate, monkeypatch):
-    monkeypatch.setattr("hedgerow.cluster.indexing.answering.MAX_LAG", 20)
+    monkeypatch.setattr("hedgerow.cluster.indexing.holding.MAX_LAG", 20)
     monkeypatch.setattr("hedgerow.cluster.indexing.holding._COPY_SECONDS", 0)
 
     async def story(network):
@@ -268,7 +268,7 @@ def test_random_faults_hide_no_rival(simulate, monkeypatch, seed):
 
 def test_a_crowd_is_listed_only_where_it_matters(simulate):
     async def story(network):
-        front, cuts = network.front(), crowds.CROWD + 12
+        front, cuts = network.front(), chain.CROWD + 12
         for cut in [*range(cuts), 3, cuts - 1]:  # The last two are twins of earlier ones.
             number, claims = await network.write(front, list(range(cut, cut + 3000)))
             assert number > 16 or not network.sent["crowd"]  # A job's ordinary reruns are no crowd.

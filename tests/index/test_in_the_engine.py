@@ -7,7 +7,7 @@ import hedgerow
 from hedgerow.engine.cells import lookup
 from hedgerow.format import _native, _scattered
 from hedgerow.format.claims import Claims, Matches
-from hedgerow.index import crowds
+from hedgerow.index import chain
 from hedgerow.index.shard import Shard
 
 IDS = [f"s{number}" for number in range(100)]
@@ -57,14 +57,14 @@ def test_a_read_spreads_its_matches_to_one_twin_of_many(tmp_path, monkeypatch):
 
 
 def test_reruns_with_other_cuts_merge_from_among_a_crowd(tmp_path, monkeypatch):
-    listed, search = [], crowds.search
+    listed, search = [], chain.search
 
     def noted(*args):
         listed.append(len((found := search(*args)).holders()))
         return found
 
-    monkeypatch.setattr(crowds, "CROWD", 1)
-    monkeypatch.setattr(crowds, "search", noted)
+    monkeypatch.setattr(chain, "CROWD", 1)
+    monkeypatch.setattr(chain, "search", noted)
     store = hedgerow.connect(tmp_path)
     store.create_branch("main")
     jobs = [store.create_branch(f"job{cut}", source="main") for cut in range(8)]

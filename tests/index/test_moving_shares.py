@@ -16,10 +16,10 @@ simulate = pytest.fixture(simulator, name="simulate")
 
 
 async def begin(network):
-    warden, front = network.ward(), network.front()
+    balancer, front = network.ward(), network.front()
     await network.work([front], 30)
     await asyncio.sleep(3)
-    return warden, front
+    return balancer, front
 
 
 async def work_for(network, fronts, seconds):
@@ -199,14 +199,14 @@ def test_a_large_cluster_has_more_than_five_shares_only_once_memory_is_short(sim
 
 
 async def storm(network):
-    warden, front = await begin(network)
+    balancer, front = await begin(network)
     draw, old_disks = network.random, network.folder / "old"
     network.loss, network.patience = 0.05, 200
     fronts = [front, network.front("b-front")]
     working = asyncio.create_task(work_for(network, fronts, 80))
     for step in range(12):
         active = [it.id for it in network.map.machines if it.state == "active"]
-        network.stale = set(draw.sample([*active, "b-front", "warden"], 2))
+        network.stale = set(draw.sample([*active, "b-front", "balancer"], 2))
         network.delays = {draw.choice(active): draw.choice([0.2, 3])}
         for name in [it for it in active if it not in network.machines and draw.random() < 0.5]:
             if draw.random() < 0.6:  # It gets the disk that it had the last time, or an empty one.
@@ -224,8 +224,8 @@ async def storm(network):
             case "retire" if len({it[0] for it in active}) > 3:
                 network.set_state(draw.choice(active), "retiring")
             case "elect":
-                warden.cancel()
-                warden = network.ward()
+                balancer.cancel()
+                balancer = network.ward()
         await asyncio.sleep(draw.uniform(0, 13))
     network.stale, network.delays = set(), {}
     for it in network.map.machines:

@@ -14,7 +14,7 @@ from hedgerow.cluster.indexing.copying import Copier
 from hedgerow.cluster.indexing.storing import Storer
 from hedgerow.cluster.map.shares import divided
 from hedgerow.cluster.settings.config import Node
-from hedgerow.index import cover, run, slots, table
+from hedgerow.index import cover, interface, run, table
 from hedgerow.index.run import Extent, Run
 from hedgerow.index.shard import Shard
 
@@ -104,7 +104,7 @@ def test_a_machine_that_returns_copies_a_run_of_which_it_has_the_most(zone):
     async def main():
         for name, ends in {"node0": (0, 70), "twin": (0, 90, SEGMENTS)}.items():
             folders.remove(zone.node(name))
-            folder = folders.prepare(zone.node(name), HISTORY, slots.ALL)
+            folder = folders.prepare(zone.node(name), HISTORY, interface.ALL)
             for before, last in pairwise(ends):
                 zone.log.save(folder, before + 1, last)
         zone.shards, zone.shelf = {}, Shelf()

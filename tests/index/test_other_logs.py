@@ -5,7 +5,7 @@ import asyncio
 import pytest
 from test_shard import ModelLog, saved, settled, small  # noqa: F401
 
-from hedgerow.index import checkpoints, twins, witness
+from hedgerow.index import feed, histories, twins
 from hedgerow.index.shard import Shard
 
 
@@ -27,7 +27,7 @@ def filled(log, count):
 
 @pytest.fixture(autouse=True)
 def short_stretches(monkeypatch, small):  # noqa: F811
-    monkeypatch.setattr(checkpoints, "_STRETCH", 4, raising=False)
+    monkeypatch.setattr(feed, "_STRETCH", 4, raising=False)
 
 
 @pytest.mark.parametrize("read_first", [0, 10], ids=["never read", "merged away"])
@@ -78,8 +78,8 @@ async def with_holes_everywhere(folder, log, count):
 
 
 def test_a_start_reads_as_little_of_an_old_log_as_of_a_young_one(tmp_path, monkeypatch):
-    monkeypatch.setattr(witness, "SEGMENTS", 2)
-    monkeypatch.setattr(checkpoints, "KEPT", 5)
+    monkeypatch.setattr(histories, "PROOF_SEGMENTS", 2)
+    monkeypatch.setattr(feed, "KEPT", 5)
     monkeypatch.setattr(twins, "KEPT_HOLDERS", 5)
     log, reads = ModelLog(0), []
     asyncio.run(with_holes_everywhere(tmp_path, log, 600))
@@ -99,8 +99,8 @@ def test_a_start_reads_as_little_of_an_old_log_as_of_a_young_one(tmp_path, monke
 
 @pytest.mark.parametrize("stays_open", [False, True])
 def test_a_witness_does_not_speak_for_a_store_that_was_put_back(tmp_path, monkeypatch, stays_open):
-    """It goes back to before a collection, after the witness was written or just before."""
-    monkeypatch.setattr(witness, "SEGMENTS", 2)
+    """It goes back to before a collection, after the proof was written or just before."""
+    monkeypatch.setattr(histories, "PROOF_SEGMENTS", 2)
     log = filled(ModelLog(0), 20)
     read = log.read
 
@@ -119,7 +119,7 @@ def test_a_witness_does_not_speak_for_a_store_that_was_put_back(tmp_path, monkey
         filled(log, 8)
         await index.reach(28)
         await settled()
-        assert (tmp_path / witness.NAME).exists()
+        assert (tmp_path / histories.PROOF_FILE).exists()
         if not stays_open:
             log.gone, log.read = set(), with_other_objects
         await log.check(Shard(tmp_path, log), 28)

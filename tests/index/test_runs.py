@@ -13,8 +13,8 @@ from hedgerow.format.segment import CLAIM, MAX_ROWS
 from hedgerow.index import chain as chains
 from hedgerow.index.chain import Link, Sources
 from hedgerow.index.guides import Guide
+from hedgerow.index.interface import ALL
 from hedgerow.index.run import Damaged, Run
-from hedgerow.index.slots import ALL
 from hedgerow.index.table import Arrival, Memtable
 
 

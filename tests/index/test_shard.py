@@ -13,7 +13,7 @@ from hedgerow.errors import Unavailable
 from hedgerow.format import _native
 from hedgerow.format.claims import POSITION_BITS, SLOTS, Claims
 from hedgerow.format.segment import CLAIM
-from hedgerow.index import chain, checkpoints, cover, run, slots, table, twins, witness
+from hedgerow.index import chain, cover, feed, histories, interface, run, table, twins
 from hedgerow.index.feed import Feed
 from hedgerow.index.run import Extent, Run
 from hedgerow.index.shard import Shard
@@ -96,7 +96,7 @@ class ModelLog(Feed):
         made = Memtable(first)
         for number, (claims, exact) in enumerate(self.segments[first - 1 : last], first):
             made.add(claims.tobytes(), exact, checkpoint=number)
-        return chain.write([made], slots.ALL, folder / "scratch", durable=False)
+        return chain.write([made], interface.ALL, folder / "scratch", durable=False)
 
     async def check(self, index, upto):
         for exact in True, False:
@@ -175,12 +175,12 @@ def test_shards_that_share_a_folder_restart_and_are_damaged(tmp_path, small, mon
     monkeypatch.setattr(cover, "MOST_SHARED_CLAIMS", 1500)
     if seed >= 16:
         monkeypatch.setattr(twins, "KEPT_HOLDERS", 3)
-        monkeypatch.setattr(checkpoints, "KEPT", 2)
-        monkeypatch.setattr(witness, "SEGMENTS", 2)
+        monkeypatch.setattr(feed, "KEPT", 2)
+        monkeypatch.setattr(histories, "PROOF_SEGMENTS", 2)
 
     async def main():
         log = ModelLog(seed)
-        rng, mine = log.random, slots.ALL if seed < 2 else 0xF000000F
+        rng, mine = log.random, interface.ALL if seed < 2 else 0xF000000F
 
         def start():
             held = mine & (rng.getrandbits(SLOTS) | 1) if seed % 2 else mine
@@ -217,7 +217,7 @@ def test_shards_that_share_a_folder_restart_and_are_damaged(tmp_path, small, mon
     asyncio.run(main())
 
 
-@pytest.mark.parametrize("held", [slots.ALL, 0x8421F00D])
+@pytest.mark.parametrize("held", [interface.ALL, 0x8421F00D])
 def test_a_lasting_shard_guides_probes_and_merges_only_many_runs(tmp_path, monkeypatch, held):
     monkeypatch.setattr(table, "FULL_CLAIMS", 64)
     monkeypatch.setattr(os, "fsync", lambda _: None)
@@ -229,7 +229,7 @@ def test_a_lasting_shard_guides_probes_and_merges_only_many_runs(tmp_path, monke
     async def main():
         shard, guided = Shard(tmp_path, log, held, is_lasting=True), []
         for step in range(70):
-            for _ in range(10 * slots.ALL.bit_count() // held.bit_count()):
+            for _ in range(10 * interface.ALL.bit_count() // held.bit_count()):
                 log.append(48)
             await log.check(shard, len(log.segments)) if step % 5 == 0 else await shard.reach(
                 len(log.segments)
@@ -283,7 +283,7 @@ def test_a_twin_outlives_the_file_with_its_collected_holder(tmp_path, small):
         await log.check(Shard(tmp_path, log), 20)
         await settled()
         log.gone.update(range(1, 11))
-        (tmp_path / Extent(1, 10, slots.ALL).name()).unlink()
+        (tmp_path / Extent(1, 10, interface.ALL).name()).unlink()
         assert [each.size for each in saved(tmp_path)] == [0]
         await log.check(Shard(tmp_path, log), 20)
         await settled()

@@ -15,7 +15,7 @@ from hedgerow.format.claims import (
     unsqueeze,
     unsqueeze_matches,
 )
-from hedgerow.index.slots import ALL
+from hedgerow.index.interface import ALL
 
 
 def random_claims(count, exact=True):

@@ -9,10 +9,10 @@ from contextlib import nullcontext
 import pytest
 from index_world import Remote, simulator
 
-from hedgerow.cluster.indexing import answering, copying, downloads, fellows, folders, holding, storing
+from hedgerow.cluster.indexing import co_holders, copying, downloads, folders, holding, storing
 from hedgerow.cluster.indexing.catalog import extent_of
 from hedgerow.cluster.indexing.downloads import Download
-from hedgerow.index import cover, extents, slots, table
+from hedgerow.index import cover, extents, interface, table
 from hedgerow.index.chain import Sources
 from hedgerow.index.run import Damaged, Extent, Run
 
@@ -193,7 +193,9 @@ def test_an_emptied_holder_leaves_all_to_whole_ones_until_it_has_its_copy(simula
         assert not network.sent["pass_on"]
 
     if is_planted:
-        monkeypatch.setattr(fellows, "_within", lambda it, asked, real=fellows._within: real(it & ~1, asked))
+        monkeypatch.setattr(
+            co_holders, "_within", lambda it, asked, real=co_holders._within: real(it & ~1, asked)
+        )
     monkeypatch.setattr(copying, "_SHARED_BYTES", 1)
     with pytest.raises(AssertionError, match="wrong rivals") if is_planted else nullcontext():
         simulate(story)
@@ -233,7 +235,7 @@ def test_emptied_holders_keep_their_thirds_and_hold_up_repair(simulate, monkeypa
             network.delays |= dict.fromkeys(holders, 2)
         await asyncio.sleep(6)
         assert {network.holding(it).shard.position for it in holders} == {len(network.log)}
-        own = [network.holding(it)._copier._fellows.own for it in holders]
+        own = [network.holding(it)._copier._co_holders.own for it in holders]
         assert all(own) and sum(own) == network.map.index[0].slots
         network.sent.clear()
         await asyncio.sleep(3)
@@ -265,14 +267,14 @@ def test_writes_wait_for_a_lost_share_and_are_not_refused(simulate, monkeypatch)
     async def story(network):
         await fill(network, 200, rows=100)
         monkeypatch.setattr(copying, "_SHARED_BYTES", 1)
-        monkeypatch.setattr(answering, "MAX_LAG", 100)
+        monkeypatch.setattr(holding, "MAX_LAG", 100)
         network.shelf.catalog.objects.seconds = 8
         empty(network, holders := network.map.index[0].holders)
         network.boot(*holders)
         await asyncio.sleep(0.1)
         network.patience = 0
         await network.write(network.front(), list(range(100)))
-        assert network.slowest > 2 * answering._WAIT_SECONDS
+        assert network.slowest > 2 * holding._WAIT_SECONDS
 
     simulate(story)
 
@@ -307,10 +309,10 @@ def test_a_holder_that_comes_late_takes_no_slots_from_those_that_have_them(simul
         network.boot(*holders[:2])
         await asyncio.sleep(2)
         await network.write(network.front(), list(range(3000)))
-        before = [network.holding(it)._copier._fellows.own for it in holders[:2]]
+        before = [network.holding(it)._copier._co_holders.own for it in holders[:2]]
         network.boot(holders[2])
         await asyncio.sleep(3)
-        assert [network.holding(it)._copier._fellows.own for it in holders] == [*before, 0]
+        assert [network.holding(it)._copier._co_holders.own for it in holders] == [*before, 0]
         await network.work([network.front()], 5)
 
     simulate(story)
@@ -330,7 +332,7 @@ def test_a_holder_waits_for_another_while_that_gets_further(simulate, monkeypatc
             download._catalog = download._catalog._replace(objects=Remote(network.shelf.objects, 0))
             download._catalog.objects.seconds = 3
         await network.write(network.front(), list(range(3000)))
-        assert network.slowest > 2 * fellows._PATIENCE_SECONDS
+        assert network.slowest > 2 * co_holders._PATIENCE_SECONDS
 
     simulate(story)
 
@@ -534,7 +536,7 @@ def test_failing_stores_two_builders_and_emptied_shares_hide_no_rival(simulate, 
         await asyncio.sleep(200)
         assert network.shelf.objects.stored.keys() == network.shelf.listed()
         stored = list(map(extent_of, network.shelf.runs()))
-        assert extents.news(Extent(1, len(network.log), slots.ALL), stored) < 2 * TABLE_WRITES
+        assert extents.news(Extent(1, len(network.log), interface.ALL), stored) < 2 * TABLE_WRITES
         for copy in front.copies().values():
             await network.work([copy], 2)
 
@@ -549,7 +551,10 @@ def test_failing_stores_two_builders_and_emptied_shares_hide_no_rival(simulate, 
 def test_sums_over_extents_agree_with_sets(seed):
     def cells(*some):
         return {
-            (slot, n) for it in some for slot in slots.members(it.slots) for n in range(it.first, it.last + 1)
+            (slot, n)
+            for it in some
+            for slot in interface.members(it.slots)
+            for n in range(it.first, it.last + 1)
         }
 
     draw = random.Random(seed)

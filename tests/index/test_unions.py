@@ -13,7 +13,7 @@ from test_shard import ModelLog, injure, settled, small  # noqa: F401
 from hedgerow.format import claims as format_claims
 from hedgerow.format.claims import POSITION_BITS, SLOTS, Claims, claim_addresses, pack_claims
 from hedgerow.format.segment import CLAIM
-from hedgerow.index import _native, cover, run, slots, table, unions
+from hedgerow.index import _native, cover, guides, interface, run, table
 from hedgerow.index.chain import Link, Search, Sources
 from hedgerow.index.shard import Shard
 
@@ -35,7 +35,7 @@ async def ask(log, shard, number):
 @pytest.fixture
 def spared(small, monkeypatch):  # noqa: F811
     """For each search that had a union, how many runs it spoke for."""
-    monkeypatch.setattr(unions, "LEAST_LOOKS", 100)
+    monkeypatch.setattr(guides, "LEAST_LOOKS", 100)
     counts, search = [], Sources.search
 
     def counting(self, searches):
@@ -51,14 +51,14 @@ def test_through_restarts_damage_copies_and_rebuilds(tmp_path, spared, monkeypat
     monkeypatch.setattr(cover, "MOST_SHARED_CLAIMS", 1500)
     monkeypatch.setattr(table, "FULL_SEGMENTS", 3)
     if seed % 4 == 3:  # Some segments then lie across two regions.
-        monkeypatch.setattr(unions, "REGION_BITS", 14)
+        monkeypatch.setattr(guides, "REGION_BITS", 14)
     if seed % 3 == 2:  # The two producers' words then lie among each other, where the numbers wrap around.
         monkeypatch.setattr(format_claims, "_seed_of", lambda producer: 2**64 - 10_000 - ord(producer))
     log, draws = ModelLog(seed), np.random.default_rng(seed)
     rng, rows = log.random, (np.arange(1, 21)[:, None] << POSITION_BITS | np.arange(1000)).ravel()
 
     def start(at):
-        held = rng.getrandbits(32) | 1 if seed % 2 else slots.ALL
+        held = rng.getrandbits(32) | 1 if seed % 2 else interface.ALL
         return Shard(tmp_path / str(at), log, held, is_lasting=seed % 3 == 1)
 
     async def main():
@@ -117,7 +117,7 @@ def test_an_attach_without_rivals_reads_no_run_and_an_idle_producer_keeps_nothin
         assert all(path.exists() for path in files)
         assert len(log.fetched) <= 29
         assert shard._unions.size_bytes
-        monkeypatch.setattr(unions, "_IDLE_SECONDS", 0)
+        monkeypatch.setattr(guides, "_IDLE_SECONDS", 0)
         await shard.advance()
         assert not shard._unions.size_bytes
 
@@ -135,8 +135,8 @@ def runs_of(folder, batches, count):
 
 
 def union_of(runs, earlier=None):
-    region = _native.word(int(claim_addresses("p", np.arange(1)).keys[0])) >> unions.REGION_BITS
-    return unions.Union(region, slots.ALL, runs, earlier)
+    region = _native.word(int(claim_addresses("p", np.arange(1)).keys[0])) >> guides.REGION_BITS
+    return guides.Union(region, interface.ALL, runs, earlier)
 
 
 def test_a_value_takes_under_2_bytes_of_memory_early_and_a_quarter_of_one_at_the_end(tmp_path):
@@ -167,6 +167,6 @@ def test_damage_to_a_run_never_leaves_a_bit_out_of_a_union(tmp_path, seed):
             os.pwrite(file.fileno(), whole, 0)
         noticed += union is None
         if union:
-            sources = Sources([(Link(mapped, 0), slots.ALL)])
+            sources = Sources([(Link(mapped, 0), interface.ALL)])
             assert sources.search([Search(asked, sieve=union.sieve(sources)[0])]) == [sources.probe(asked)]
     assert 5 < noticed < 95

@@ -14,7 +14,7 @@ from hedgerow.engine.data.segments import Segments
 from hedgerow.engine.graph.commits import Commits
 from hedgerow.engine.landing import batch
 from hedgerow.engine.notes import revert_screen
-from hedgerow.format import note_tree
+from hedgerow.format import tree
 
 MANY = 2000
 
@@ -104,7 +104,7 @@ def test_a_job_reads_few_of_the_notes_that_earlier_ones_left(store, monkeypatch)
         branch.detach("p", ids=[name])
         return store.merge(name, into="main")
 
-    monkeypatch.setattr(note_tree, "LEAF_NOTES", 1)
+    monkeypatch.setattr(tree, "LEAF_NOTES", 1)
     for name in ids("bad", 60):
         store.revert(job(name, None).id, on="main")
     read, note_node = set(), Commits.note_node
@@ -170,7 +170,7 @@ def test_a_late_merge_reads_no_more_after_many_undos_of_other_rows(store, monkey
 
         monkeypatch.setattr(owner, name, counted)
 
-    monkeypatch.setattr(note_tree, "LEAF_NOTES", 1)
+    monkeypatch.setattr(tree, "LEAF_NOTES", 1)
     monkeypatch.setattr(batch, "SHARED_TAIL", 0)
     for name in ids("old", undos) if undo is merged_before else ():
         score(store.create_branch(name, "main"), [name], 1, replace=True)
@@ -247,7 +247,7 @@ class Undoers:
 @pytest.mark.parametrize("seed", range(int(os.environ.get("HEDGEROW_MODEL_SEEDS", "3"))))
 def test_the_reverts_that_a_merge_passes_over_would_change_nothing(tmp_path, monkeypatch, seed):
     if seed % 2:
-        monkeypatch.setattr(note_tree, "LEAF_NOTES", 1)
+        monkeypatch.setattr(tree, "LEAF_NOTES", 1)
         monkeypatch.setattr(batch, "SHARED_TAIL", 0)
     monkeypatch.setattr(revert_screen, "_SEGMENTS_A_REVERT", 1000)
     undoers = Undoers(hedgerow.connect(tmp_path), random.Random(seed))

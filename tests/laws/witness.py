@@ -13,7 +13,7 @@ from reverted_merges import concerns_a_merge, left_out, lineage, may_refuse, ref
 
 from hedgerow import Commit, Conflict, InvalidInput, NotFound, Unauthorized
 from hedgerow.api.limits import SUPERSEDES
-from hedgerow.client.op_ids import signed
+from hedgerow.client.session import signed
 from hedgerow.service.messages import ImportRows
 
 NONE = frozenset()

@@ -16,7 +16,7 @@ import pyarrow as pa
 import pytest
 
 import hedgerow
-from hedgerow.engine.reading import earlier_answers, passing, skipping
+from hedgerow.engine.reading import passing, skipping
 from hedgerow.filters import filter, parse, statistics
 
 BRANCHES, STEPS = ["main", "side"], 40
@@ -115,7 +115,7 @@ def test_filters_keep_what_they_keep_of_a_scan(tmp_path, monkeypatch, seed):
     monkeypatch.setattr(passing, "_NEAR", 3)
     monkeypatch.setattr(skipping, "LEAST_ROWS", 2)
     monkeypatch.setattr(statistics, "_ROWS_A_FINGERPRINT", 2)
-    spared, fill, rule_out = Counter(), earlier_answers.Earlier.fill, skipping.Skipper.rule_out
+    spared, fill, rule_out = Counter(), passing.Earlier.fill, skipping.Skipper.rule_out
 
     def counting(name, work):
         async def counted(*args):
@@ -125,7 +125,7 @@ def test_filters_keep_what_they_keep_of_a_scan(tmp_path, monkeypatch, seed):
 
         return counted
 
-    monkeypatch.setattr(earlier_answers.Earlier, "fill", counting("taken over", fill))
+    monkeypatch.setattr(passing.Earlier, "fill", counting("taken over", fill))
     monkeypatch.setattr(skipping.Skipper, "rule_out", counting("ruled out", rule_out))
     history = History(store := hedgerow.connect(tmp_path), seed)
     for step in range(STEPS):

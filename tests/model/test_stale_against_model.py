@@ -13,7 +13,7 @@ import pytest
 
 import hedgerow
 from hedgerow import Conflict, HedgerowError, InvalidInput, NotFound
-from hedgerow.client.reading import stale as asking
+from hedgerow.client.reading import questions
 from hedgerow.engine.reading import stale
 
 SEEDS = int(os.environ.get("HEDGEROW_MODEL_SEEDS", 8))
@@ -182,7 +182,7 @@ class History:
 def test_stale_values_are_those_whose_inputs_differ(tmp_path, monkeypatch, seed):
     """Odd seeds note a check after every search. The end is checked again in a backup, with nothing in memory."""
     monkeypatch.setattr(stale, "WORTH_NOTING", 0 if seed % 2 else 1 << 30)
-    monkeypatch.setattr(asking, "reads_may_note", lambda _: True)
+    monkeypatch.setattr(questions, "reads_may_note", lambda _: True)
     monkeypatch.setattr(stale, "PAGE_ROWS", 2)
     history = History(store := hedgerow.connect(tmp_path / "store"), seed)
     history.run()

@@ -11,7 +11,7 @@ from test_undoing_against_model import SHAPES, STEPS, History, shrink_limits
 
 import hedgerow
 from hedgerow.engine.cells import lookup
-from hedgerow.engine.reading import dense_keys
+from hedgerow.engine.reading import selection
 from hedgerow.folder.opening import open_folder
 from hedgerow.format.claims import claimed_addresses
 from hedgerow.format.segment import addresses_of
@@ -29,7 +29,7 @@ async def check(folder, commits):
     for commit in commits:
         version = await engine.commits.version(commit)
         async for numbers, _ in version.live():
-            sure = numbers[await dense_keys._stand(version, numbers)].tolist()
+            sure = numbers[await selection._stand(version, numbers)].tolist()
             for number, segment in (await engine.segments.entries(sure)).items():
                 if not (segment.claims_ids or segment.is_removal):
                     rows = claimed_addresses(segment.producer, await engine.segments.claims(segment))

@@ -13,7 +13,7 @@ import pytest
 
 from hedgerow import values
 from hedgerow.engine.branching import subsets
-from hedgerow.engine.branching.growing import GrowingTree
+from hedgerow.engine.branching.subsets import GrowingTree
 from hedgerow.engine.cells import lookup
 from hedgerow.engine.merging import merges
 from hedgerow.engine.notes import revert_screen

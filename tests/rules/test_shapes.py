@@ -7,10 +7,9 @@ import pyarrow as pa
 import pytest
 import test_short_cuts
 
-from hedgerow.engine.rules import merge_rules, rulings, shapes, stored_cells
+from hedgerow.engine.rules import merge_rules, rulings, stored_cells
 from hedgerow.engine.rules.merge_rules import EMPTY, Cell, Occasion
-from hedgerow.engine.rules.rulings import Step
-from hedgerow.engine.rules.shapes import Input
+from hedgerow.engine.rules.rulings import Input, Step
 
 CELLS = 150
 TYPES = [b"m" * 8 + b"t" * 8] * 5 + [b"m" * 8, b"n" * 8 + b"u" * 8]
@@ -65,7 +64,7 @@ def test_a_shape_rules_as_each_of_its_cells(monkeypatch, seed):
     for policy in "attach", "replace", "restore", *merge_rules.UNDOS, *merge_rules.MERGES:
         found = []
         for least in 2, CELLS + 1:
-            monkeypatch.setattr(shapes, "LEAST_CELLS", least)
+            monkeypatch.setattr(rulings, "LEAST_CELLS", least)
             encoded, refusals, *facts = rulings.rule(*sides, policy, np.zeros(CELLS, bool), bool(seed % 2))
             cells = [stored_cells.decode(each, 1 << 35) for each in encoded]
             found.append(
@@ -92,5 +91,5 @@ def test_cells_of_one_shape_take_one_ruling(monkeypatch):
 
 @pytest.mark.parametrize("seed", range(50, 52))
 def test_the_engine_rules_as_the_rules_do_when_every_cell_has_a_shape(tmp_path, monkeypatch, seed):
-    monkeypatch.setattr(shapes, "LEAST_CELLS", 1)
+    monkeypatch.setattr(rulings, "LEAST_CELLS", 1)
     test_short_cuts.test_the_engine_rules_as_the_rules_do(tmp_path, monkeypatch, seed)

@@ -21,13 +21,13 @@ from world import START, in_this_thread
 from xxhash import xxh3_64_intdigest
 
 from hedgerow.api.outcomes import Failure
-from hedgerow.client.http import holders, nodes, range_connection, remote, rooms
+from hedgerow.client.http import holders, nodes, range_connection, remote
 from hedgerow.cluster.front import ranges
 from hedgerow.engine.data import apart
 from hedgerow.errors import HedgerowError, Unauthorized, Unavailable
 from hedgerow.format import payloads
 from hedgerow.service import wire
-from hedgerow.service.ranges import PLAN, ReadRanges, holders_of
+from hedgerow.service.audio import PLAN, ReadRanges, holders_of
 from hedgerow.storage.coding import codec, pieces
 from hedgerow.storage.object_logs import records
 from hedgerow.storage.objects import object_name
@@ -40,7 +40,7 @@ SMALL_PARTS = [
     (pieces, "NEARLY_FULL_BYTES", FULL_BYTES * 7 // 8),
     (records, "LARGEST_BYTES", 450),  # So a full part's fragments are files, and the others lie in logs.
     (holders, "_REQUEST_BYTES", 500),
-    (rooms, "_KEPT_SIZES", range(1000, 1 << 20)),
+    (holders, "_KEPT_SIZES", range(1000, 1 << 20)),
 ]
 
 

@@ -23,7 +23,7 @@ from hedgerow.collect.published import published
 from hedgerow.engine.core import Engine
 from hedgerow.engine.identity import stamp
 from hedgerow.errors import Unavailable
-from hedgerow.index import workshop
+from hedgerow.index import executor
 from hedgerow.index.feed import Feed
 from hedgerow.index.shard import Shard
 from hedgerow.util.tasks import retry
@@ -84,7 +84,7 @@ class Store:
         self.engines = {}
         self._world, self._refs, self._starts = world, MemoryRefs(), count()
         world.keep = self._keep
-        world.patch(*in_this_thread(workshop, "monotonic", world.loop.time))
+        world.patch(*in_this_thread(executor, "monotonic", world.loop.time))
         world.patch(*in_this_thread(time, "time", lambda: START + world.loop.now))
         world.patch(*in_this_thread(random, "randrange", world.random.randrange))
         world.patch(routine.logger, "exception", self._raise)

@@ -9,8 +9,8 @@ from pathlib import Path
 from types import SimpleNamespace
 from typing import NamedTuple
 
-from hedgerow.cluster.replicas.repair import fetching, rooms
-from hedgerow.storage import cached_pages, reserve
+from hedgerow.cluster.replicas.repair import fetching, placing
+from hedgerow.storage import locks, reserve
 from hedgerow.storage.object_logs.records import SEAL_BYTES
 from hedgerow.storage.objects import epoch_of
 
@@ -34,11 +34,11 @@ class Disks:
     def __init__(self, world):
         self._world, self._hidden, self._real_usage = world, {}, shutil.disk_usage
         world.patch(os, "posix_fadvise", self._evict)
-        world.patch(cached_pages, "_read_directly", self._read_directly)
+        world.patch(locks, "_read_directly", self._read_directly)
         world.patch(shutil, "disk_usage", self._usage)
         world.patch(reserve, "RESERVE_BYTES", RESERVE_BYTES)
         for module, name in (
-            (rooms, "LEAST_ROOM_BYTES"),
+            (placing, "LEAST_ROOM_BYTES"),
             (fetching, "LEAST_ROOM_BYTES"),
             (reserve, "_SHORT_BYTES"),
         ):

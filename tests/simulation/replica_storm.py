@@ -12,7 +12,7 @@ import pytest
 from hedgerow.cluster.replicas.placement import slot_of
 from hedgerow.errors import Unavailable
 from hedgerow.storage.coding import fragments, pieces
-from hedgerow.storage.coding.keys import Held, held_of, key_of, name_of
+from hedgerow.storage.coding.fragments import Held, held_of, key_of, name_of
 from hedgerow.storage.naming import named
 from hedgerow.storage.objects import Absent, Lost, epoch_of, object_name
 

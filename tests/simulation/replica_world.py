@@ -17,9 +17,9 @@ from world import SimulatedLoop, in_this_thread
 
 from hedgerow.cluster.calls.peers import Chooser
 from hedgerow.cluster.map import changes
-from hedgerow.cluster.map.first import first_map, machine_of
+from hedgerow.cluster.map.cluster_file import first_map, machine_of
 from hedgerow.cluster.map.live import LiveMap, MemorySource
-from hedgerow.cluster.replicas import blob_handlers, handlers, keep, load, open_objects, rounds, writing
+from hedgerow.cluster.replicas import blob_handlers, handlers, keep, open_objects, placement, rounds, writing
 from hedgerow.cluster.replicas import names as entries
 from hedgerow.cluster.replicas.disk import Disk
 from hedgerow.cluster.replicas.placement import Placement
@@ -234,8 +234,8 @@ class World:
         """About how many seconds a process that is not a keeper takes to learn of a new map by itself."""
         self.loss = 0.0
         """The share of messages that are lost. Three times as many are slow."""
-        self.riding = set()
-        """The names of packs that still ride in the refs."""
+        self.inline = set()
+        """The names of packs that are still inline in the refs."""
         self.published = {}
         """By name, the objects that the refs name."""
         self.bugs = []
@@ -258,7 +258,7 @@ class World:
         return keep(peers, self.is_unpublished, self.is_garbage, self.roll)
 
     async def is_unpublished(self, name):
-        return name in self.riding or await self.is_garbage(name)
+        return name in self.inline or await self.is_garbage(name)
 
     async def is_garbage(self, name):
         return False
@@ -379,7 +379,7 @@ def simulated(seed, names, settings=(), is_coded=False):
         for target, name, value in [
             *(
                 in_this_thread(module, "monotonic", world.loop.time)
-                for module in (time, keeper, load, rounds, writing)
+                for module in (time, keeper, placement, rounds, writing)
             ),
             *(
                 in_this_thread(random, name, getattr(world.random, name))

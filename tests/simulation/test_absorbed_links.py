@@ -11,11 +11,9 @@ from test_uploads import SMALL_PARTS, clip
 from hedgerow.api.outcomes import Commit
 from hedgerow.collect import check
 from hedgerow.format import keyed_rows
-from hedgerow.format.links import LINK, Link
-from hedgerow.format.payloads import key_of
+from hedgerow.format.payloads import LINK, Link, key_of
 from hedgerow.service import messages
-from hedgerow.service.links import Absorb, NamePlace
-from hedgerow.service.uploads import ImportKeyed
+from hedgerow.service.audio import Absorb, ImportKeyed, NamePlace
 
 CLIPS = {"a": clip("a"), "small": b"small", "X": clip("X")}
 ROWS = pa.table({"id": list(CLIPS), "payload": list(CLIPS.values())})

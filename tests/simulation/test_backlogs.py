@@ -4,7 +4,7 @@ import asyncio
 
 import pytest
 from history import History
-from world import NO_RIDING, simulate
+from world import NO_INLINE_PACKS, simulate
 
 from hedgerow.api.outcomes import Commit
 from hedgerow.engine.landing import queue
@@ -72,5 +72,7 @@ def test_the_queue_recovers_from_a_mishap(victim, method, mishap):
                 raise Unavailable("it was lost")
         await asyncio.sleep(0.05)
 
-    land_backlog(victim, 40, before_call, [(queue, "MAX_BATCH", 2), *(NO_RIDING if method == "put" else [])])
+    land_backlog(
+        victim, 40, before_call, [(queue, "MAX_BATCH", 2), *(NO_INLINE_PACKS if method == "put" else [])]
+    )
     assert 20 <= calls.count("commit") <= 23

@@ -4,7 +4,7 @@ from itertools import count
 
 import pytest
 from history import History
-from world import EAGER_PARKING, NO_RIDING, simulate
+from world import EAGER_PARKING, NO_INLINE_PACKS, simulate
 
 from hedgerow.collect import check
 from hedgerow.collect.routine import Collector
@@ -25,7 +25,7 @@ async def fill(world):
     return (await process.engine.segments.entries([1]))[1].object
 
 
-@pytest.mark.parametrize("settings", [[], NO_RIDING + EAGER_PARKING], ids=["riding", "parked"])
+@pytest.mark.parametrize("settings", [[], NO_INLINE_PACKS + EAGER_PARKING], ids=["inline", "parked"])
 @pytest.mark.parametrize("calls_lost", [1, 2, 4])
 @pytest.mark.parametrize("has_loss", [False, True])
 def test_an_outage_from_each_call_on(has_loss, calls_lost, settings):
@@ -74,7 +74,7 @@ def test_a_pack_that_seems_damaged_only_once_hides_no_loss_behind_it():
             await check.check(process.engine)
         assert (await check.check(process.engine)).missing
 
-    simulate(0, story, NO_RIDING)
+    simulate(0, story, NO_INLINE_PACKS)
 
 
 @pytest.mark.parametrize(

@@ -11,15 +11,15 @@ from msgspec import msgpack
 from replica_storm import Broken
 from replica_world import SMALL_PIECES, simulate
 
-from hedgerow.cluster.replicas import messages, rounds, tries
+from hedgerow.cluster.replicas import messages, rounds, writing
 from hedgerow.cluster.replicas.placement import slot_of
 from hedgerow.cluster.replicas.repair.keeper import Keeper
 from hedgerow.errors import Unavailable
 from hedgerow.storage.coding import fragments
-from hedgerow.storage.coding.keys import WHOLE, Held, held_of, key_of, name_of
+from hedgerow.storage.coding.fragments import WHOLE, Held, held_of, key_of, name_of
 from hedgerow.storage.coding.pieces import FULL_BYTES, Cut
+from hedgerow.storage.copies import secure
 from hedgerow.storage.objects import Absent, Damaged, Lost, Span, object_name
-from hedgerow.storage.securing import secure
 
 SEEDS = int(os.environ.get("HEDGEROW_SEEDS", 2))
 FIVE, NINE, FIFTEEN = (" ".join("abcdefghijklmno"[:count]) for count in (5, 9, 15))
@@ -107,7 +107,7 @@ def test_every_acknowledged_byte_is_read_back_without_a_largest_minority(names, 
     without_repair(seed, names, lose_a_minority_under_load)
 
 
-def ends_one_early(self, parcel, note=tries.Try.note):
+def ends_one_early(self, parcel, note=writing.Try.note):
     note(self, parcel)
     if len(self.holders) == self._needed - 1 and not self.ended.done():
         self.ended.set_result(None)
@@ -122,8 +122,11 @@ def counts_holders(map, zones, holders):
 
 
 PLANTED = {
-    "it acknowledges one fragment early": [(tries.Try, "note", ends_one_early)],
-    "a number counts twice": [(tries.Try, "_fragment", repeats_a_number), (tries, "covers", counts_holders)],
+    "it acknowledges one fragment early": [(writing.Try, "note", ends_one_early)],
+    "a number counts twice": [
+        (writing.Try, "_fragment", repeats_a_number),
+        (writing, "covers", counts_holders),
+    ],
 }
 
 

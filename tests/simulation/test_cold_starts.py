@@ -1,4 +1,4 @@
-"""The refs are put back, while all is stopped, to just before a write whose pack still rode in them."""
+"""The refs are put back, while all is stopped, to just before a write whose pack was still inline in them."""
 
 import asyncio
 from dataclasses import replace
@@ -163,11 +163,11 @@ def test_no_keeper_misses_a_pack_until_it_has_stopped_riding():
         await history.branch("main")
         await history.add("main", {"a": 0})
         engine = process.engine
-        riding = await engine.commits.packs.riding(range(1, 2))
-        assert riding
-        assert all([await needs_no_copy(engine.refs, engine, name) for name in riding])
-        await engine.commits.packs.move(riding)
-        assert not any([await needs_no_copy(engine.refs, engine, name) for name in riding])
+        inline = await engine.commits.packs.inline(range(1, 2))
+        assert inline
+        assert all([await needs_no_copy(engine.refs, engine, name) for name in inline])
+        await engine.commits.packs.move(inline)
+        assert not any([await needs_no_copy(engine.refs, engine, name) for name in inline])
 
     simulate(0, story)
 

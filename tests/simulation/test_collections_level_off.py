@@ -5,7 +5,7 @@ from history import History, collect
 from test_tally import SMALL_TABLES
 from world import simulate
 
-from hedgerow.collect import counts, keys, mark, tidying
+from hedgerow.collect import full, keys, mark, tally
 from hedgerow.errors import NotFound, Unavailable
 from hedgerow.format import pack, records
 from hedgerow.service import messages
@@ -60,7 +60,7 @@ def test_it_asks_only_about_new_packs_and_garbage(inline_keys, packs_read):
             await process.request(messages.Describe(kept[1]))
         await history.verify()
 
-    settings = (counts, "INLINE_KEYS", inline_keys), (tidying, "PATROLLED_ENTRIES", 0)
+    settings = (tally, "INLINE_KEYS", inline_keys), (full, "PATROLLED_ENTRIES", 0)
     simulate(0, story, [*SMALL_TABLES, *settings])
 
 
@@ -76,7 +76,7 @@ def test_its_patrol_lists_only_a_few_old_epochs():
         await collect(process)
         assert 2 <= len(listed) <= 4 + 3
 
-    simulate(0, story, [*SMALL_TABLES, (tidying, "PATROLLED_ENTRIES", 48)])
+    simulate(0, story, [*SMALL_TABLES, (full, "PATROLLED_ENTRIES", 48)])
 
 
 def test_a_trunk_that_is_deleted_costs_only_what_no_other_ref_holds(packs_read):
@@ -96,7 +96,7 @@ def test_it_counts_all_again_if_it_cannot_take_off_links(lost):
     async def story(world):
         history, kept = await aged(world, 8)
         await history.delete("kept1")
-        root = records.decode(world.refs.entries[keys.COUNTS].value, type=counts.Stored).root
+        root = records.decode(world.refs.entries[keys.COUNTS].value, type=tally.Stored).root
         del world.objects.stored[root if lost == "counts" else pack.split(kept[1])[0]]
         freed = await collect(await world.start())
         assert (freed.packs, freed.segments) == (1, 1)
@@ -120,4 +120,4 @@ def test_it_frees_a_store_that_has_no_room_even_for_the_counts():
         del world.objects.put
         await history.verify()
 
-    simulate(0, story, [*SMALL_TABLES, (counts, "INLINE_KEYS", 0), (counts, "_MOST_INLINE_KEYS", 0)])
+    simulate(0, story, [*SMALL_TABLES, (tally, "INLINE_KEYS", 0), (tally, "_MOST_INLINE_KEYS", 0)])

@@ -6,7 +6,7 @@ from dataclasses import replace
 import pytest
 from history import History, collect
 from test_uploads import SMALL_PARTS, Lab
-from world import NO_RIDING, simulate
+from world import NO_INLINE_PACKS, simulate
 
 from hedgerow.collect import full
 from hedgerow.collect.routine import Collector
@@ -57,7 +57,7 @@ def test_all_that_a_lost_commit_reaches_is_kept_and_the_rest_is_freed(lost, is_a
         world.objects.stored |= taken
         await history.verify()
 
-    simulate(0, story, NO_RIDING)
+    simulate(0, story, NO_INLINE_PACKS)
 
 
 @pytest.mark.parametrize("kind", ["write", "merge"])
@@ -74,7 +74,7 @@ def test_a_lost_commit_whose_op_record_is_lost_too_keeps_all_that_is_as_old(kind
         world.objects.stored[name], world.refs.entries[key] = data, record
         await history.verify()
 
-    simulate(0, story, NO_RIDING)
+    simulate(0, story, NO_INLINE_PACKS)
 
 
 def test_a_commit_that_is_made_and_lost_during_the_collection_is_traced_too(monkeypatch):
@@ -92,7 +92,9 @@ def test_a_commit_that_is_made_and_lost_during_the_collection_is_traced_too(monk
             return run
 
         with monkeypatch.context() as patch:
-            patch.setattr(full.parts, "oldest_upload", after_a_lost_write(full.parts.oldest_upload, "c"))
+            patch.setattr(
+                full.retention, "oldest_upload", after_a_lost_write(full.retention.oldest_upload, "c")
+            )
             condemn = full._Collection._condemn_unless_gone
             late = after_a_lost_write(condemn, "e")
             patch.setattr(
@@ -104,7 +106,7 @@ def test_a_commit_that_is_made_and_lost_during_the_collection_is_traced_too(monk
         world.objects.stored |= taken
         await lab.verify()
 
-    simulate(0, story, [*NO_RIDING, *SMALL_PARTS])
+    simulate(0, story, [*NO_INLINE_PACKS, *SMALL_PARTS])
 
 
 def test_a_commit_that_is_only_out_of_reach_stops_the_collection():
@@ -121,7 +123,7 @@ def test_a_commit_that_is_only_out_of_reach_stops_the_collection():
             await collect(process)
         assert garbage <= set(world.objects.stored)
 
-    simulate(0, story, NO_RIDING)
+    simulate(0, story, NO_INLINE_PACKS)
 
 
 class WithANodeAway:
@@ -161,4 +163,4 @@ def test_a_collection_that_a_node_missed_is_repeated_once_when_it_is_back():
         assert garbage.isdisjoint(world.objects.stored)
         assert not await collects()
 
-    simulate(0, story, NO_RIDING)
+    simulate(0, story, NO_INLINE_PACKS)

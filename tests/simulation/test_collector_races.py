@@ -7,7 +7,7 @@ from itertools import count
 import pytest
 from history import History, collect
 from stopping import stop_at_every_call
-from world import NO_RIDING, simulate
+from world import NO_INLINE_PACKS, simulate
 
 from hedgerow.api.outcomes import Commit
 from hedgerow.collect import epochs, full, keys
@@ -167,7 +167,7 @@ def test_a_retry_of_orphaned_bytes_survives_the_orphans_collection():
         assert left.isdisjoint(world.objects.stored)
         await lab.history.verify()
 
-    simulate(0, story, NO_RIDING)
+    simulate(0, story, NO_INLINE_PACKS)
 
 
 def test_leftovers_and_strays_go_by_themselves_although_the_first_collector_dies():

@@ -4,7 +4,7 @@ import asyncio
 
 import pytest
 from history import History, collect
-from world import NO_RIDING, simulate
+from world import NO_INLINE_PACKS, simulate
 
 from hedgerow.api import limits
 from hedgerow.api.outcomes import Failure
@@ -63,7 +63,7 @@ def test_a_commit_that_never_landed_cannot_be_named(form, then):
             await history.processes[0].request(messages.Describe(form(ghost)))
         await history.verify()
 
-    simulate(0, story, NO_RIDING)
+    simulate(0, story, NO_INLINE_PACKS)
 
 
 @pytest.mark.parametrize("is_swept", [False, True])
@@ -75,7 +75,7 @@ def test_a_short_id_is_found_though_no_listing_has_its_pack(is_swept):
         world.objects.unlisted.add(pack.split(commit.id)[0])
         assert (await history.pin("pin", limits.short_commit_id(commit.id))).head == commit.id
 
-    simulate(0, story, NO_RIDING)
+    simulate(0, story, NO_INLINE_PACKS)
 
 
 def test_a_short_id_is_found_though_its_record_is_archived_during_the_search():
@@ -93,7 +93,7 @@ def test_a_short_id_is_found_though_its_record_is_archived_during_the_search():
         assert (await reader.request(messages.Describe(limits.short_commit_id(commit.id)))).id == commit.id
         assert reader.before_call is None
 
-    simulate(0, story, NO_RIDING)
+    simulate(0, story, NO_INLINE_PACKS)
 
 
 @pytest.mark.parametrize("form", [str, limits.short_commit_id])
@@ -108,7 +108,7 @@ def test_no_refusal_is_saved_for_a_commit_whose_pack_is_lost(form):
         world.objects.put(name, data)
         assert (await reader.request(request)).head == commit.id
 
-    simulate(0, story, NO_RIDING)
+    simulate(0, story, NO_INLINE_PACKS)
 
 
 def test_a_collected_commit_makes_no_prefix_ambiguous():
@@ -121,7 +121,7 @@ def test_a_collected_commit_makes_no_prefix_ambiguous():
         await collect(process)
         assert (await process.request(messages.Describe(root.head[:8]))).id == root.head
 
-    simulate(0, story, NO_RIDING)
+    simulate(0, story, NO_INLINE_PACKS)
 
 
 @pytest.mark.parametrize("digits", [8, 18, 48])

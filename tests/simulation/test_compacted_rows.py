@@ -15,7 +15,7 @@ from world import simulate
 from hedgerow.collect import check, compaction, logparts
 from hedgerow.engine.data.segments import Segments
 from hedgerow.errors import Unavailable
-from hedgerow.format import compacted, records
+from hedgerow.format import bundle, records
 from hedgerow.service import messages
 
 SECRET = b"only on the branch junk"
@@ -91,9 +91,7 @@ def test_the_last_stretch_is_compacted_again_as_it_grows():
                 orphans.append((await check.check(process.engine)).orphaned)
         assert len(orphans) > 3 and not any(orphans)
         await history.verify()
-        assert (
-            0 < len(await compaction.objects(process.engine)) <= len(world.refs.under(compacted.PREFIX)) * 2
-        )
+        assert 0 < len(await compaction.objects(process.engine)) <= len(world.refs.under(bundle.PREFIX)) * 2
 
     simulate(0, story)
 

@@ -10,7 +10,7 @@ from world import simulate
 
 from hedgerow.api.outcomes import Checked, Collected, Failure
 from hedgerow.cluster.journal import homes
-from hedgerow.engine.incarnation import BoundRefs
+from hedgerow.engine.identity import BoundRefs
 from hedgerow.errors import Unavailable
 from hedgerow.format.records import encode
 from hedgerow.service import messages

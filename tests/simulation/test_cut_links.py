@@ -16,14 +16,13 @@ from hedgerow.cluster.calls import peers as peers_module
 from hedgerow.cluster.calls.link import PING_SECONDS, QUIET_SECONDS, Declined
 from hedgerow.cluster.calls.methods import Method
 from hedgerow.cluster.journal import JournalRefs, client, homes
-from hedgerow.cluster.journal.consensus.chain import BLANK
-from hedgerow.cluster.journal.consensus.lineage import SALVAGE_LEAP
+from hedgerow.cluster.journal.consensus.chain import BLANK, SALVAGE_LEAP
 from hedgerow.cluster.journal.protocol import HOLD_SECONDS, LEADER, LEADS, NOT_LEADING, Lead
 from hedgerow.cluster.node.map_copies import MapCopies
 from hedgerow.cluster.replicas.store import ReplicatedObjects
 from hedgerow.cluster.settings import secrets
 from hedgerow.cluster.settings.config import Cluster, Node
-from hedgerow.engine.incarnation import BoundRefs
+from hedgerow.engine.identity import BoundRefs
 from hedgerow.errors import Unavailable
 from hedgerow.format.records import encode
 from hedgerow.service import messages

@@ -11,7 +11,7 @@ from world import simulate
 from hedgerow.api.outcomes import Commit
 from hedgerow.engine.data.recall import LANDINGS
 from hedgerow.engine.drafting import draft
-from hedgerow.engine.landing.notices import Notice
+from hedgerow.engine.landing.reservation import Notice
 from hedgerow.engine.reading.provenance import log_end
 from hedgerow.format import records
 from hedgerow.service import messages

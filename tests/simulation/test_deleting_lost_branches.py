@@ -2,7 +2,7 @@
 
 import pytest
 from history import History, collect
-from world import NO_RIDING, simulate
+from world import NO_INLINE_PACKS, simulate
 
 from hedgerow.collect import check
 from hedgerow.engine import identity
@@ -42,7 +42,7 @@ def test_one_that_was_collected_can_be_deleted_again(rows):
         checked = await check.check(process.engine)
         assert not (checked.findings or checked.orphaned)
 
-    simulate(0, story, NO_RIDING)
+    simulate(0, story, NO_INLINE_PACKS)
 
 
 def test_it_vouches_only_for_what_it_had_passed_on():
@@ -62,4 +62,4 @@ def test_it_vouches_only_for_what_it_had_passed_on():
         await process.request(messages.DeleteBranch("job", True, op_id="by force"))
         assert await states(process) == {"early": True, "late": False, "main": False}
 
-    simulate(0, story, NO_RIDING)
+    simulate(0, story, NO_INLINE_PACKS)

@@ -13,7 +13,7 @@ from hedgerow.engine.operations import operation
 from hedgerow.engine.operations.pooling import PooledRefs
 from hedgerow.errors import InvalidInput
 from hedgerow.service import messages
-from hedgerow.storage.refs import REIGN, Entry
+from hedgerow.storage.refs import LEADER_TERM, Entry
 
 
 async def forks(history):
@@ -54,17 +54,17 @@ def tell(scene):
 
     async def story(world):
         refs = world.refs
-        refs.entries[REIGN] = Entry(b"", 1)
+        refs.entries[LEADER_TERM] = Entry(b"", 1)
         current, stale = refs.get, []
         refs.get = lambda *keys: (
-            [stale[0].get(key) for key in keys] if stale and REIGN in keys else current(*keys)
+            [stale[0].get(key) for key in keys] if stale and LEADER_TERM in keys else current(*keys)
         )
         history = History(world, [await world.start()])
         await history.branch("main")
         await history.add("main", {"a": 0})
         steps = scene(history)
         await anext(steps)
-        deposed, refs.entries[REIGN] = dict(refs.entries), Entry(b"", 2)
+        deposed, refs.entries[LEADER_TERM] = dict(refs.entries), Entry(b"", 2)
         await anext(steps)
         stale.append(deposed)
 
@@ -89,7 +89,7 @@ def test_an_operation_that_read_from_a_deposed_leader(scene):
 @pytest.mark.parametrize("scene", SCENES)
 def test_each_goes_wrong_without_the_guard(scene, monkeypatch):
     for module in batch, operation:
-        monkeypatch.setattr(module, "reign_guard", lambda _: {})
+        monkeypatch.setattr(module, "leader_term_guard", lambda _: {})
     with pytest.raises((AssertionError, InvalidInput)):
         tell(scene)
 
@@ -97,10 +97,10 @@ def test_each_goes_wrong_without_the_guard(scene, monkeypatch):
 def test_a_read_that_must_be_current_shares_no_call_with_a_quick_one():
     class Deposed:
         async def get(self, *keys):
-            return [Entry(b"stale" if REIGN in keys else b"current", 1) for _ in keys]
+            return [Entry(b"stale" if LEADER_TERM in keys else b"current", 1) for _ in keys]
 
     async def read():
         refs = PooledRefs(Deposed())
-        return await asyncio.gather(refs.get("a", REIGN), refs.get("b"), refs.get("c", REIGN))
+        return await asyncio.gather(refs.get("a", LEADER_TERM), refs.get("b"), refs.get("c", LEADER_TERM))
 
     assert [found[0].value for found in asyncio.run(read())] == [b"stale", b"current", b"stale"]

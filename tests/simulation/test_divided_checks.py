@@ -8,17 +8,17 @@ from history import History, collect
 from replica_world import SMALL_PIECES
 from test_coded_objects import FIVE, overwrite, put, without_repair
 from test_shelves import settle
-from world import NO_RIDING, simulate
+from world import NO_INLINE_PACKS, simulate
 
 from hedgerow.collect import check, inspection, logparts
 from hedgerow.engine.coordination import delegation
 from hedgerow.errors import Unavailable
 from hedgerow.format import records
 from hedgerow.storage.coding import fragments
-from hedgerow.storage.coding.keys import held_of, name_of
+from hedgerow.storage.coding.fragments import held_of, name_of
 from hedgerow.storage.object_logs import held
 
-DIVIDED = [*NO_RIDING, (delegation, "FEW_ITEMS", 0), (delegation, "ITEMS_A_REQUEST", 4)]
+DIVIDED = [*NO_INLINE_PACKS, (delegation, "FEW_ITEMS", 0), (delegation, "ITEMS_A_REQUEST", 4)]
 SMALL_STEPS = [*SMALL_PIECES, (held, "_AUDITED_RECORDS", 7), (held, "_EXTENT_BYTES", 1000)]
 
 

@@ -10,7 +10,7 @@ from hedgerow.api.outcomes import Collected, Failure
 from hedgerow.collect import deletion
 from hedgerow.errors import Unavailable
 from hedgerow.service import messages
-from hedgerow.service.handlers import collection
+from hedgerow.service.handlers import maintenance
 
 
 @pytest.mark.parametrize("seconds, outcome", [(50, Collected), (200, Failure)])
@@ -48,7 +48,7 @@ def test_each_outage_has_its_own_time(monkeypatch):
 
         process, answer = await world.start(), None
         monkeypatch.setattr(deletion, "why_kept", slowly)
-        monkeypatch.setattr(collection, "probe", probe)
+        monkeypatch.setattr(maintenance, "probe", probe)
         request = messages.Collect(await process.request(messages.GetEpoch()))
         while answer is None:
             with suppress(Unavailable):
@@ -72,7 +72,7 @@ def test_work_is_tried_again_though_no_object_can_be_proved_absent(monkeypatch):
     async def main(world):
         process, answer = await world.start(), None
         monkeypatch.setattr(deletion, "why_kept", fails_once)
-        monkeypatch.setattr(collection, "probe", probe)
+        monkeypatch.setattr(maintenance, "probe", probe)
         request = messages.Collect(await process.request(messages.GetEpoch()))
         while answer is None:
             with suppress(Unavailable):

@@ -8,7 +8,7 @@ from world import simulate
 from hedgerow.api.access import OWNER
 from hedgerow.api.outcomes import Commit, Failure
 from hedgerow.collect.routine import Collector
-from hedgerow.engine.data.lookups import Lookups
+from hedgerow.engine.data.recall import Lookups
 from hedgerow.engine.operations.operation import Attempt, Intent, perform
 from hedgerow.errors import NotFound, OpIdReused
 from hedgerow.service import messages

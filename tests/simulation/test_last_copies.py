@@ -11,7 +11,7 @@ from hedgerow.cluster.map import changes
 from hedgerow.cluster.replicas.repair.mover import Mover
 from hedgerow.errors import Unavailable
 from hedgerow.storage.objects import Absent, Partial, object_name
-from hedgerow.storage.silence import probe
+from hedgerow.storage.reachability import probe
 
 FIVE = "a b c d e"
 NEVER_PUT = object_name(1, b"never put")

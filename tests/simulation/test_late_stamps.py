@@ -13,7 +13,7 @@ import pytest
 from history import History
 from world import simulate
 
-from hedgerow.engine.landing import swaps
+from hedgerow.engine.landing import queue
 from hedgerow.engine.landing.batch import MOST_LATE_SECONDS, TICK
 from hedgerow.errors import InvalidInput, Unauthorized, Unavailable
 from hedgerow.format import records
@@ -22,7 +22,7 @@ from hedgerow.service.messages import FindCommit
 
 def lateness(monkeypatch, step, delays):
     """For each of some writes, how long before its swap it is stamped, and how often `step` ran in all."""
-    late, calls, original = [], [], getattr(swaps, step)
+    late, calls, original = [], [], getattr(queue, step)
 
     async def slow(*args):
         found = await original(*args)
@@ -33,7 +33,7 @@ def lateness(monkeypatch, step, delays):
     async def story(world):
         history = History(world, [await world.start()])
         await history.branch("main")
-        monkeypatch.setattr(swaps, step, slow)
+        monkeypatch.setattr(queue, step, slow)
         for number in range(4):
             commit = await history.add("main", {f"s{number}": 0})
             late.append(time.time() - commit.time.timestamp())

@@ -12,7 +12,7 @@ from world import simulate
 from hedgerow.collect import check
 from hedgerow.engine.graph import fact_sets
 from hedgerow.filters import parse
-from hedgerow.format import facts, note_tree, pack
+from hedgerow.format import facts, pack, tree
 from hedgerow.format.pack import Lineage
 from hedgerow.service import messages
 from hedgerow.service.questions import GetLineage
@@ -37,7 +37,7 @@ async def lineage(process, commit):
 def test_a_lineage_has_the_facts_of_all_ancestors_and_no_others(seed, monkeypatch):
     monkeypatch.setattr(fact_sets, "TAIL_CHARACTERS", 20 * (seed % 4))
     monkeypatch.setattr(fact_sets, "NODES_A_PAGE", 3)
-    monkeypatch.setattr(note_tree, "LEAF_NOTES", 2)
+    monkeypatch.setattr(tree, "LEAF_NOTES", 2)
 
     async def story(world):
         history, draw, own = (told := Story(world)).history, world.random, {}

@@ -6,7 +6,7 @@ from itertools import count
 import pyarrow as pa
 import pytest
 from history import History
-from world import NO_RIDING, simulate
+from world import NO_INLINE_PACKS, simulate
 
 from hedgerow.errors import Unavailable
 from hedgerow.service import messages
@@ -32,7 +32,8 @@ def test_a_cold_merge_lands_at_its_first_try_whichever_read_is_lost():
         return next(reads) > lost_at
 
     assert (
-        next(at for at in count() if not simulate(0, lambda world, at=at: story(world, at), NO_RIDING)) > 10
+        next(at for at in count() if not simulate(0, lambda world, at=at: story(world, at), NO_INLINE_PACKS))
+        > 10
     )
 
 

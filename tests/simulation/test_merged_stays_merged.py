@@ -10,10 +10,10 @@ from world import simulate
 from hedgerow.api.outcomes import RefOutcome
 from hedgerow.collect.routine import Collector
 from hedgerow.engine.history import merged
-from hedgerow.engine.landing import merge_records
+from hedgerow.engine.landing import batch
 from hedgerow.service import messages
 
-JOBS = [f"job{number}" for number in range(3 * merge_records.MAX_FORKS)]
+JOBS = [f"job{number}" for number in range(3 * batch.MAX_RECORDED_FORKS)]
 
 
 async def is_merged(history, name):
@@ -69,7 +69,7 @@ def test_a_fork_that_is_merged_on_vouches_only_for_what_it_took():
 
 
 def test_merging_again_counts_when_the_record_is_full_of_dropped_branches(monkeypatch):
-    monkeypatch.setattr(merge_records, "MAX_HOLDERS", 3)
+    monkeypatch.setattr(batch, "MAX_HOLDERS", 3)
 
     async def story(world):
         history = await team(world)

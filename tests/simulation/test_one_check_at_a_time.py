@@ -12,7 +12,7 @@ from hedgerow.collect import check
 from hedgerow.engine.coordination.answers import MemoryBoard
 from hedgerow.errors import Unavailable
 from hedgerow.service import messages
-from hedgerow.service.handlers import collection
+from hedgerow.service.handlers import maintenance
 
 SECONDS, REPORT = 300, Checked(objects=7, missing=1, findings=[Finding("missing", "it", "why")])
 
@@ -28,7 +28,7 @@ class Fronts:
                 each.engine.answers.board = board
             await story(world)
 
-        simulate(0, start, [(check, "check", self._check), (collection, "_jobs", {})])
+        simulate(0, start, [(check, "check", self._check), (maintenance, "_jobs", {})])
 
     async def _check(self, engine):
         self.begun.append(engine)

@@ -23,7 +23,7 @@ from test_room_for_moves import traffic
 
 from hedgerow.api.access import OWNER
 from hedgerow.cluster.node import steward
-from hedgerow.cluster.replicas.repair import following, keeper, mover, roll_call
+from hedgerow.cluster.replicas.repair import following, keeper, mover, placing
 from hedgerow.cluster.replicas.repair.placing import Placer
 from hedgerow.cluster.replicas.store import ReplicatedObjects
 from hedgerow.collect import check, epochs, full
@@ -31,7 +31,7 @@ from hedgerow.errors import InvalidInput, NotFound, Unavailable
 from hedgerow.service import messages
 from hedgerow.service.registry import serve
 from hedgerow.storage.coding import fragments
-from hedgerow.storage.coding.keys import held_of, name_of
+from hedgerow.storage.coding.fragments import held_of, name_of
 from hedgerow.storage.object_logs.records import LogFile
 from hedgerow.storage.objects import Absent
 
@@ -197,7 +197,7 @@ class OperatedStorm(Storm):
 
     def owns_up(self, machine):
         """It may have become whole without one that has last copies. `status` allows no failure for that either."""
-        witnesses = {self.world.machines[it.id] for it in self.world.map.witnesses()}
+        witnesses = {self.world.machines[it.id] for it in self.world.map.possible_holders()}
         return super().owns_up(machine) or witnesses - self.gone
 
     def check(self):
@@ -344,7 +344,7 @@ def test_nothing_is_lost_and_every_move_ends_and_rests(storm, layout, seed):
 
 PLANTED = {
     "read back from the cache": ("within", (LogFile, "settle", lambda *_: None)),
-    "was given up": ("beyond", (roll_call, "is_due", lambda _: False)),
+    "was given up": ("beyond", (placing, "is_due", lambda _: False)),
 }
 
 

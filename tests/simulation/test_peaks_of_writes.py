@@ -8,7 +8,7 @@ from test_coded_objects import FIVE, without_repair
 from test_rounds_of_puts import put
 
 from hedgerow.cluster.replicas.repair import mover
-from hedgerow.storage.object_logs import drop_behind, writes
+from hedgerow.storage.object_logs import writes
 from hedgerow.storage.objects import object_name
 
 
@@ -41,12 +41,12 @@ def test_pages_are_dropped_only_behind_a_stream():
         for _ in range(200):
             await put(world, 0.05)
             sizes.append(os.path.getsize(log))
-        assert sizes[50] < max(dropped) < sizes[-20 * drop_behind.KEPT_SECONDS]
+        assert sizes[50] < max(dropped) < sizes[-20 * writes.KEPT_SECONDS]
 
     def note(descriptor, start, count, advice):
         dropped.append(start + count)
 
-    simulate(0, "a", story, [(drop_behind, "KEPT_BYTES", 50_000), (os, "posix_fadvise", note)])
+    simulate(0, "a", story, [(writes, "KEPT_BYTES", 50_000), (os, "posix_fadvise", note)])
 
 
 def test_what_is_out_of_place_waits_for_the_end_of_a_peak_but_not_for_ever():

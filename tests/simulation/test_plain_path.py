@@ -16,7 +16,7 @@ from itertools import count
 import msgspec
 import pyarrow as pa
 import pytest
-from world import NO_RIDING, START, Process, _AnyHome, in_this_thread, simulate
+from world import NO_INLINE_PACKS, START, Process, _AnyHome, in_this_thread, simulate
 
 from hedgerow.collect import check, epochs
 from hedgerow.collect.routine import Collector
@@ -168,7 +168,7 @@ def trace(seed, settings):
             patch.setattr(*in_this_thread(time, "time", lambda: START + script.seconds))
             return await script.run(world)
 
-    return simulate(seed, story, [*SETTINGS, *NO_RIDING * (seed % 2), *settings])
+    return simulate(seed, story, [*SETTINGS, *NO_INLINE_PACKS * (seed % 2), *settings])
 
 
 def compare(seed, settings=()):

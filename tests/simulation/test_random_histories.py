@@ -22,7 +22,7 @@ from hedgerow.collect import archive, full, keys
 from hedgerow.collect.routine import Collector
 from hedgerow.collect.tally import Garbage
 from hedgerow.engine.data.segment_log import Fence
-from hedgerow.engine.graph.packs import Packs
+from hedgerow.engine.graph.commits import Packs
 from hedgerow.engine.graph.version import Version
 from hedgerow.engine.landing import queue
 from hedgerow.errors import NotFound, Unavailable

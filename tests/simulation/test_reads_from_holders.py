@@ -14,11 +14,11 @@ from hedgerow.client.http import holders
 from hedgerow.client.http.range_connection import RangeConnection
 from hedgerow.cluster.front import ranges
 from hedgerow.errors import Unauthorized, Unavailable
+from hedgerow.service.audio import ASK, PLAN, TERMS
 from hedgerow.service.messages import Take
-from hedgerow.service.ranges import ASK, PLAN, TERMS
-from hedgerow.storage.coding.keys import Held, held_of
+from hedgerow.storage.coding.fragments import Held, held_of
 from hedgerow.storage.coding.pieces import Cut
-from hedgerow.storage.object_logs import bodies
+from hedgerow.storage.object_logs import held
 from hedgerow.storage.objects import epoch_of
 
 SEEDS = range(int(os.environ.get("HEDGEROW_SEEDS", 1)))
@@ -321,7 +321,7 @@ def opened_for_ever(seals, token, grant, offset, length, now, opened=ranges.Seal
     return opened(seals, token, grant, offset, length, 0)
 
 
-def filled_without_headers(wanted, waits, fill=bodies._fill):
+def filled_without_headers(wanted, waits, fill=held._fill):
     return fill([it._replace(body=it.body._replace(header=b"")) for it in wanted], waits=waits)
 
 
@@ -330,7 +330,7 @@ PLANTED = {
     "no bounds": (outages, "not granted", ranges.Seals, "opened", opened_without_bounds),
     "no pads": (outages, "came bare", ranges.Seals, "padded", lambda _, summand, data: data),
     "no expiry": (outages, "expired", ranges.Seals, "opened", opened_for_ever),
-    "places outlive their log": (collections, "other bytes", bodies, "_fill", filled_without_headers),
+    "places outlive their log": (collections, "other bytes", held, "_fill", filled_without_headers),
 }
 
 

@@ -7,7 +7,7 @@ from replica_storm import FAULTS, Broken, Storm
 from replica_world import simulate
 from test_coded_objects import ends_one_early
 
-from hedgerow.cluster.replicas import tries, writing
+from hedgerow.cluster.replicas import writing
 from hedgerow.cluster.replicas.repair import catalog, following, placing
 
 SEEDS = int(os.environ.get("HEDGEROW_SEEDS", 2))
@@ -61,7 +61,7 @@ PLANTED = {
         (following.Follower, "_is_caught_up", yes),
     ),
     "a copy is dropped too soon": (FIVE, FAULTS, (placing.Placer, "place", drop_at_once)),
-    "two zones of five acknowledge": (FIVE, FAULTS, (tries.Try, "note", ends_one_early)),
+    "two zones of five acknowledge": (FIVE, FAULTS, (writing.Try, "note", ends_one_early)),
     "a slow put is not confirmed": (LAYOUTS[2], ["stall"], (writing.Writer, "_confirm", yes)),
 }
 

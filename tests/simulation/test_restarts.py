@@ -10,7 +10,7 @@ import pytest
 from replica_world import simulate, stamp_of_contents
 
 from hedgerow.cluster.replicas.messages import FETCH, READ
-from hedgerow.cluster.replicas.repair import catalog, feed, following, keeper
+from hedgerow.cluster.replicas.repair import catalog, census, following, keeper
 from hedgerow.errors import Unavailable
 from hedgerow.storage.object_logs.changes import Changes
 from hedgerow.storage.objects import Lost, object_name
@@ -64,7 +64,7 @@ def with_and_without(*planted):
 @pytest.mark.parametrize("layout", ["a b c", "a b c d e"])
 def test_a_restart_looks_at_no_more_of_an_older_store(layout):
     def cost(epochs):
-        looks, offered, real_read = Counter(), [], feed.Feed.read
+        looks, offered, real_read = Counter(), [], census.Feed.read
 
         def read(self, request):
             offered.append((page := real_read(self, request)).entries)
@@ -83,7 +83,7 @@ def test_a_restart_looks_at_no_more_of_an_older_store(layout):
             return looks["a"]
 
         return simulate(
-            0, layout, story, [*SHORT_PATROL, (catalog.Catalog, "_stamp", stamp), (feed.Feed, "read", read)]
+            0, layout, story, [*SHORT_PATROL, (catalog.Catalog, "_stamp", stamp), (census.Feed, "read", read)]
         )
 
     assert cost(80) <= 1.5 * cost(10) < 80
@@ -158,7 +158,7 @@ def test_a_put_into_an_old_epoch_is_offered_to_a_node_that_lost_it(faults, outco
         simulate(0, "a b c", story, NO_PATROL + faults)
 
 
-@with_and_without(feed, "position_in", lambda summary, cursor: min(cursor.position, summary.end))
+@with_and_without(census, "position_in", lambda summary, cursor: min(cursor.position, summary.end))
 def test_a_follower_goes_back_with_a_feed_that_went_back(faults, outcome):
     async def story(world):
         await age(world, 2)

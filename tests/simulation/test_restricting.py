@@ -6,7 +6,7 @@ from contextlib import suppress
 from test_random_histories import SEEDS, Story
 from world import simulate
 
-from hedgerow.engine.branching import restricting
+from hedgerow.engine.branching import naming
 from hedgerow.engine.operations import directory
 from hedgerow.errors import InvalidInput, Unavailable
 from hedgerow.format import records, restrictions
@@ -44,7 +44,7 @@ def test_once_a_prefix_is_restricted_all_under_it_is_marked():
         told.running, world.loss = False, 0
         await asyncio.gather(*told.tasks)
         engine = (await world.start()).engine
-        rules, _ = await restricting.read(engine.refs)
+        rules, _ = await naming.read(engine.refs)
         assert (answers, rules.pending) == ([bool(rules.prefixes)] * 2, ())
         endings.add(prefix := "".join(rules.prefixes))
         for name, commit in ("ldc/a", one), ("ldc/b", other):

@@ -11,13 +11,13 @@ from test_uploads import SMALL_PARTS, Lab, clip
 from world import simulate
 
 from hedgerow.client.uploads import as_part
-from hedgerow.collect import check, epochs, keys, progress
+from hedgerow.collect import check, epochs, inspection, keys
 from hedgerow.engine.payloads import parts
 from hedgerow.errors import Unavailable
-from hedgerow.service.uploads import PutPart
+from hedgerow.service.audio import PutPart
 from hedgerow.storage.objects import epoch_of
 
-SETTINGS = [*SMALL_PARTS, (progress, "SAVE_SECONDS", 0), (check, "_PACKS_A_STEP", 2)]
+SETTINGS = [*SMALL_PARTS, (inspection, "SAVE_SECONDS", 0), (check, "_PACKS_A_STEP", 2)]
 
 
 @pytest.fixture
@@ -138,7 +138,7 @@ def test_what_happens_between_the_runs_is_not_missed(meanwhile):
             await collect(lab.other)
         for name in lost:
             del world.objects.stored[name]
-        await asyncio.sleep(progress.FRESH_SECONDS * (meanwhile == "a day passes"))
+        await asyncio.sleep(inspection.FRESH_SECONDS * (meanwhile == "a day passes"))
         report = await check.check((await world.start()).engine)
         assert [it.object for it in report.findings] == lost
         assert bool(report.resumed) == (meanwhile != "a day passes")

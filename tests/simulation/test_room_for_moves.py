@@ -15,7 +15,7 @@ from hedgerow.cluster.replicas import names
 from hedgerow.cluster.replicas.disk import Disk
 from hedgerow.cluster.replicas.messages import FETCH
 from hedgerow.cluster.replicas.placement import slot_of
-from hedgerow.cluster.replicas.repair import catalog, feed, mover, rooms
+from hedgerow.cluster.replicas.repair import catalog, census, mover, placing
 from hedgerow.cluster.replicas.repair.messages import GIVE
 from hedgerow.errors import Unavailable
 from hedgerow.storage.objects import epoch_of
@@ -23,8 +23,8 @@ from hedgerow.storage.objects import epoch_of
 SMALL_DISKS = [
     *SMALL_PIECES,
     NO_SCRUB,
-    (rooms, "reserve_bytes", lambda _: 1000),
-    (rooms, "LEAST_ROOM_BYTES", 600),
+    (placing, "reserve_bytes", lambda _: 1000),
+    (placing, "LEAST_ROOM_BYTES", 600),
 ]
 
 
@@ -100,7 +100,7 @@ def test_an_object_that_a_disk_refuses_holds_up_no_later_one_of_the_feed():
             raise Unavailable("a folder of the disk is damaged")
         await real(disk, objects, **how)
 
-    simulate(0, "a b c", story, [(feed, "PAGE_NAMES", 1), (Disk, "put_fetched", put_fetched)])
+    simulate(0, "a b c", story, [(census, "PAGE_NAMES", 1), (Disk, "put_fetched", put_fetched)])
 
 
 def test_a_keeper_that_runs_out_of_descriptors_keeps_its_catalog():

@@ -11,8 +11,8 @@ import pytest
 from test_cut_links import Network
 from world import SimulatedLoop
 
-from hedgerow.cluster.calls import traffic
-from hedgerow.cluster.journal import JournalRefs, beat, client, lists
+from hedgerow.cluster.calls import frames
+from hedgerow.cluster.journal import JournalRefs, client, rounds
 from hedgerow.cluster.journal.consensus.chain import BLANK, Chain
 from hedgerow.cluster.journal.consensus.member import Member, Saved
 from hedgerow.cluster.journal.consensus.messages import Standing
@@ -20,7 +20,7 @@ from hedgerow.cluster.journal.protocol import COMMIT, GET
 from hedgerow.cluster.journal.runner import Runner
 from hedgerow.cluster.journal.service import Service
 from hedgerow.errors import Unavailable
-from hedgerow.storage.refs import REIGN
+from hedgerow.storage.refs import LEADER_TERM
 
 HOP_SECONDS, SYNC_SECONDS = 0.0005, 0.002
 
@@ -30,7 +30,7 @@ class Leader:
 
     def __init__(self):
         self.member = Member("c", "c", 1, Saved(Standing(0, True), {}, Chain(BLANK)))
-        self.beat, self.batches, self._loop = beat.Beat(), 0, asyncio.get_running_loop()
+        self.beat, self.batches, self._loop = rounds.Beat(), 0, asyncio.get_running_loop()
         self._end_rest, self.member.rests = partial(Runner._end_rest, self), self._rest
         self.prompts = Service(self).prompts()
 
@@ -91,7 +91,7 @@ def run(tmp_path, monkeypatch):
 
     def run(story):
         with asyncio.Runner(loop_factory=SimulatedLoop) as runner:
-            for module in beat, client, lists, traffic:
+            for module in rounds, client, rounds, frames:
                 monkeypatch.setattr(module, "monotonic", runner.get_loop().time)
             runner.run(main(story))
 
@@ -106,8 +106,8 @@ async def work(fronts, workers, seconds, seed=0):
     async def repeat(refs, key):
         while now() < end:
             await asyncio.sleep(draw.uniform(0, 0.01))
-            began, (entry, reign) = now(), await refs.get(key, REIGN)
-            guards = {key: entry.revision if entry else 0, REIGN: reign.revision}
+            began, (entry, leader_term) = now(), await refs.get(key, LEADER_TERM)
+            guards = {key: entry.revision if entry else 0, LEADER_TERM: leader_term.revision}
             assert await refs.commit(guards, {key: b"x"})
             taken.append(now() - began)
 
@@ -115,11 +115,11 @@ async def work(fronts, workers, seconds, seed=0):
     return taken
 
 
-@pytest.mark.parametrize("workers", [1, beat.FEW])
+@pytest.mark.parametrize("workers", [1, rounds.FEW])
 def test_a_few_callers_wait_for_no_beat_even_after_a_crowd(run, workers):
     async def story(it):
         await work(it.fronts, 500, 1)
-        await work(it.fronts, workers, 10 * beat.MOST_SECONDS)
+        await work(it.fronts, workers, 10 * rounds.MOST_SECONDS)
         syncs = 1 if workers == 1 else 2
         assert max(await work(it.fronts, workers, 1)) < 4 * HOP_SECONDS + syncs * SYNC_SECONDS + 1e-6
 
@@ -134,9 +134,9 @@ def test_a_crowds_messages_follow_the_clock(run, workers):
         it.wire.sent.clear()
         it.leader.batches = 0
         taken = await crowd
-        beats = 1.2 / beat.MOST_SECONDS
+        beats = 1.2 / rounds.MOST_SECONDS
         assert it.leader.batches < beats and max(it.wire.sent.values()) < beats * len(it.fronts)
-        assert max(taken) < 2 * beat.MOST_SECONDS
+        assert max(taken) < 2 * rounds.MOST_SECONDS
 
     run(story)
 
@@ -149,15 +149,15 @@ def test_a_front_that_is_far_or_busy_sends_its_rounds_early_enough_for_their_bat
 
         async def repeat(refs):
             for _ in range(10):
-                traffic.waits.set(traffic.Waits())
+                frames.waits.set(frames.Waits())
                 await asyncio.sleep(draw.uniform(0, 0.6))
                 began = now()
                 await refs.commit({}, {"key": b""})
                 taken.append(now() - began)
 
         await asyncio.gather(*(repeat(it.fronts[at % 4]) for at in range(300)))
-        unavoidable = beat.MOST_SECONDS / 2 + 2 * hop_seconds + SYNC_SECONDS
-        assert statistics.mean(taken[1000:2000]) < unavoidable + beat.MOST_SECONDS / 3
+        unavoidable = rounds.MOST_SECONDS / 2 + 2 * hop_seconds + SYNC_SECONDS
+        assert statistics.mean(taken[1000:2000]) < unavoidable + rounds.MOST_SECONDS / 3
 
     run(story)
 
@@ -171,13 +171,13 @@ def test_many_requests_that_are_slow_anyway_get_a_beat(run, workers, work_second
 
         async def repeat(refs):
             for _ in range(10):
-                traffic.waits.set(traffic.Waits())
+                frames.waits.set(frames.Waits())
                 await asyncio.sleep(work_seconds * draw.uniform(0, 2))
                 await refs.commit({}, {"key": b""})
                 beats.append(it.leader.beat.pace().seconds)
 
         await asyncio.gather(*(repeat(it.fronts[at % 4]) for at in range(workers)))
-        assert statistics.median(beats) == beat.MOST_SECONDS * has_beat
+        assert statistics.median(beats) == rounds.MOST_SECONDS * has_beat
 
     run(story)
 
@@ -193,7 +193,7 @@ def test_the_beat_stops_while_many_rivals_wait_for_their_turns(run):
             began = now()
             await queue.commit({}, {"trunk": b""})
             taken.append(now() - began)
-        assert [seconds < beat.MOST_SECONDS / 3 for seconds in taken] == [False, True, False]
+        assert [seconds < rounds.MOST_SECONDS / 3 for seconds in taken] == [False, True, False]
         crowd.cancel()
 
     run(story)

@@ -11,12 +11,12 @@ from replica_storm import Storm
 from replica_world import SMALL_PIECES, simulate
 from test_coded_objects import FIFTEEN, FIVE, NINE, without_repair
 
-from hedgerow.cluster.replicas import rounds, tries, writing
+from hedgerow.cluster.replicas import rounds, writing
 from hedgerow.cluster.replicas.messages import PUT, SKIM
 from hedgerow.errors import Unavailable
 from hedgerow.storage.objects import object_name
 from hedgerow.storage.urgency import putting_in_background, putting_urgently
-from hedgerow.util.pace import pace
+from hedgerow.util.tasks import pace
 
 SEEDS = int(os.environ.get("HEDGEROW_SEEDS", 2))
 
@@ -140,7 +140,7 @@ def test_no_put_beside_paused_holders_takes_a_second(paused, has_haste):
     async def story(world):
         await world.start()
         world.patch(pace, "quick", 1000)
-        world.patch(tries, "HASTY_BURST_BYTES", tries.HASTY_BURST_BYTES * has_haste)
+        world.patch(writing, "HASTY_BURST_BYTES", writing.HASTY_BURST_BYTES * has_haste)
         puts = asyncio.gather(*(put(world, number / 50) for number in range(150)))
         await asyncio.sleep(0.5)
         for machine in list(world.machines.values())[-paused:]:

@@ -12,7 +12,7 @@ from test_restarts import NO_SCRUB, put, restart
 from test_traps_of_moves import FIVE, filled
 
 from hedgerow.cluster.map import changes
-from hedgerow.cluster.map.first import machine_of
+from hedgerow.cluster.map.cluster_file import machine_of
 from hedgerow.cluster.replicas.disk import Disk
 from hedgerow.cluster.replicas.messages import PUT
 from hedgerow.cluster.replicas.placement import slot_of
@@ -22,7 +22,7 @@ from hedgerow.cluster.replicas.repair.making import Maker
 from hedgerow.cluster.replicas.repair.messages import FEED, GIVE, Receipt
 from hedgerow.errors import Unavailable
 from hedgerow.storage.coding import fragments
-from hedgerow.storage.coding.keys import Held, held_of, key_of
+from hedgerow.storage.coding.fragments import Held, held_of, key_of
 from hedgerow.storage.objects import Lost, Span, object_name
 
 NO_MOVER = mover.Mover, "run", lambda *_: asyncio.sleep(0)
@@ -58,13 +58,13 @@ def test_a_later_move_takes_away_nothing_that_a_dead_machine_could_complete(seed
 def test_a_move_does_not_pass_a_pack_that_is_stored_and_about_to_stop_riding():
     async def story(world):
         [(name, data)] = (await filled(world, 1)).acknowledged.items()
-        world.riding.add(name)
+        world.inline.add(name)
         b = world.make_machine("b")
         world.change(changes.reshaped, [machine_of(b.node)], ["a"])
         b.start()
         handlers, b.handlers = b.handlers, b.handlers | GIVE.served_by(lambda _: asyncio.sleep(0, Receipt()))
         await asyncio.sleep(20)
-        world.riding.clear()
+        world.inline.clear()
         b.handlers = handlers
         await world.until(world.has_moved)
         await asyncio.sleep(2 * world.map_lag + 0.1)

@@ -10,14 +10,14 @@ from world import simulate
 
 from hedgerow.api.outcomes import Commit
 from hedgerow.engine.notes import merge_notes, reverted
-from hedgerow.format import note_tree
+from hedgerow.format import tree
 from hedgerow.format.notes import DETACHES, REVERTS
 from hedgerow.service import messages
 
 DEEP_TREES = [
     *SHORT_TAILS,
-    (note_tree, "LEAF_NOTES", 1),
-    (note_tree, "FANOUT", 2),
+    (tree, "LEAF_NOTES", 1),
+    (tree, "FANOUT", 2),
     (merge_notes, "MANY_NODES", 2),
 ]
 

@@ -11,7 +11,7 @@ from test_cold_starts import run_on
 from test_gc_without_room import refuse
 from world import simulate
 
-from hedgerow.collect import check, logparts, shelving
+from hedgerow.collect import check, logparts
 from hedgerow.collect.routine import Collector
 from hedgerow.engine import identity
 from hedgerow.errors import Unavailable
@@ -93,7 +93,7 @@ def test_no_erasure_is_lost_and_no_reader_misled_beside_rival_shelvers(seed):
             while len(erased) < len(dead):
                 with suppress(Unavailable):
                     await logparts.move_out(engine, len(log))
-                    await shelving.shelve(engine, len(log))
+                    await logparts.shelve(engine, len(log))
 
         async def read(engine):
             while len(erased) < len(dead):
@@ -133,7 +133,7 @@ class Lab:
 
     async def reshelve(self, process=None):
         await collect(process or self.other)
-        await shelving.shelve((process or self.other).engine, 48)
+        await logparts.shelve((process or self.other).engine, 48)
 
     async def back_up(self, process=None):
         await back_up(lambda: process or self.other, self.folder)

@@ -10,7 +10,7 @@ from test_backups import FolderRefs, OrderedRefs, back_up, beside, verify
 from world import Process, simulate
 
 from hedgerow.backup import passes, protocol
-from hedgerow.collect import check, full, holds, keys
+from hedgerow.collect import check, full, keys, retention
 from hedgerow.collect.routine import Collector
 from hedgerow.errors import Unauthorized, Unavailable
 from hedgerow.format import records
@@ -84,7 +84,7 @@ def test_so_does_one_that_may_not_write_to_the_store(monkeypatch):
     async def refuse(*_):
         raise Unauthorized("this process has no right to write")
 
-    monkeypatch.setattr(holds, "renew", refuse)
+    monkeypatch.setattr(retention, "renew_hold", refuse)
     back_up_beside_deletes(20)
 
 

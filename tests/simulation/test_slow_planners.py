@@ -11,8 +11,8 @@ from world import Process, simulate
 
 from hedgerow.api.access import OWNER
 from hedgerow.api.outcomes import Commit, Failure, RefOutcome
-from hedgerow.cluster.front.deputy import ON_TRIAL, Deputy
-from hedgerow.engine.landing.notices import RESERVED
+from hedgerow.cluster.front.forwarding import ON_TRIAL, Deputy
+from hedgerow.engine.landing.reservation import RESERVED
 from hedgerow.engine.operations.allowance import briefly, here_or_by_deputy
 from hedgerow.errors import HedgerowError, Unavailable, Unreached
 from hedgerow.service import messages

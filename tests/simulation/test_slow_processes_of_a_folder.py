@@ -15,9 +15,9 @@ from world import simulate
 from hedgerow.api.outcomes import Commit, RefOutcome
 from hedgerow.collect import epochs
 from hedgerow.engine.data import sequencer
-from hedgerow.engine.landing import swaps
-from hedgerow.engine.landing.notices import RESERVED, Notice
+from hedgerow.engine.landing import queue
 from hedgerow.engine.landing.queue import Queues
+from hedgerow.engine.landing.reservation import RESERVED, Notice
 from hedgerow.engine.undoing import undo
 from hedgerow.errors import InvalidInput, Unavailable
 from hedgerow.format import records
@@ -322,7 +322,7 @@ def test_promises_hold_under_random_faults_while_processes_do_each_others_work(c
         await run(*arguments)
 
     settings = [
-        *[(Queues, "land", dawdle), (errands, "_run", count_run), (swaps, "_PATIENCE_SECONDS", 0)],
+        *[(Queues, "land", dawdle), (errands, "_run", count_run), (queue, "_PATIENCE_SECONDS", 0)],
         *[(sequencer, "_PATIENCE_SECONDS", 0), (sequencer, "_LEAST_TRIES", 1)],
     ]
     for seed in range(SEEDS // 3):

@@ -9,7 +9,7 @@ from world import simulate
 
 from hedgerow.api.outcomes import Commit
 from hedgerow.engine.coordination.lease import LAPSE_SECONDS
-from hedgerow.engine.landing import notices
+from hedgerow.engine.landing import reservation
 
 ROWS = [f"r{number}" for number in range(2000)]
 
@@ -37,7 +37,7 @@ async def story(world):
         await writer
     assert outcome.added + outcome.unchanged == len(ROWS) > len(landed) > 10
     assert all(isinstance(each, Commit) for each in landed)
-    assert await quick.engine.refs.get(notices.RESERVED + "main") == [None]
+    assert await quick.engine.refs.get(reservation.RESERVED + "main") == [None]
 
 
 @pytest.mark.parametrize("seed", range(3))
@@ -49,7 +49,7 @@ def test_it_would_be_without_a_notice(monkeypatch):
     async def nothing(*_):
         pass
 
-    monkeypatch.setattr(notices, "post", nothing)
+    monkeypatch.setattr(reservation, "post_notice", nothing)
     with pytest.raises((TimeoutError, AssertionError)):
         simulate(0, story)
 
@@ -58,10 +58,12 @@ def test_the_notice_of_a_dead_process_lapses():
     async def story(world):
         history = History(world, [process := await world.start()])
         await history.branch("main")
-        await notices.post(process.engine.refs, "main", notices.Notice("dead", "lease/dead", 3600))
+        await reservation.post_notice(
+            process.engine.refs, "main", reservation.Notice("dead", "lease/dead", 3600)
+        )
         began = time.monotonic()
         assert isinstance(await history.add("main", {"a": 0}), Commit)
         assert time.monotonic() - began < LAPSE_SECONDS + 1
-        assert await process.engine.refs.get(notices.RESERVED + "main") == [None]
+        assert await process.engine.refs.get(reservation.RESERVED + "main") == [None]
 
     simulate(0, story)

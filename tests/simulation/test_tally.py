@@ -14,8 +14,8 @@ from test_uploads import SMALL_PARTS, Lab
 from world import EAGER_PARKING, simulate
 
 from hedgerow.api.outcomes import Commit
-from hedgerow.collect import check, full, keys, ledger, logparts, mark, tally, tidying, untidy
-from hedgerow.collect.links import gone
+from hedgerow.collect import check, deletion, epochs, full, keys, logparts, mark, tally
+from hedgerow.collect.mark import gone
 from hedgerow.collect.routine import Collector
 from hedgerow.collect.sweep import Swept
 from hedgerow.engine import sorted_tables
@@ -51,7 +51,9 @@ async def reached(engine, heads):
 async def published(engine):
     """The packs of all swept epochs, and the segments and parts that are still in the log."""
     swept, _ = await keys.load(engine.refs, keys.SWEPT, Swept())
-    packs = {name async for each in ledger.read(engine, range(1, swept.epoch + 1)) for name in each.packs()}
+    packs = {
+        name async for each in epochs.read_ledgers(engine, range(1, swept.epoch + 1)) for name in each.packs()
+    }
     entries = [entry async for _, entry in logparts.entries(engine, 1) if entry]
     return packs, {it.object for it in entries if it.producer != records.ARCHIVE_PRODUCER}
 
@@ -167,7 +169,7 @@ class Garden:
 def run(seed):
     turns = [(full, "_PACKS_A_TURN", 2)] * (seed % 4 == 1)
     parking = EAGER_PARKING * (seed % 4 == 2)
-    no_patrol = [(tidying.Tidier, "_patrol", _nothing)] * (seed % 3 != 0)  # It would hide a missing note.
+    no_patrol = [(full.Tidier, "_patrol", _nothing)] * (seed % 3 != 0)  # It would hide a missing note.
     settings = [*SMALL_PARTS, *parking, *SMALL_TABLES, *turns, *no_patrol]
     simulate(seed, lambda world: Garden(world).run(), settings)
 
@@ -223,7 +225,7 @@ def test_garbage_that_comes_back_goes_again_with_no_check(budget, collections):
         assert back.isdisjoint(world.objects.stored)
         await lab.verify()
 
-    simulate(0, story, [*SMALL_PARTS, (tidying, "PATROLLED_ENTRIES", budget)])
+    simulate(0, story, [*SMALL_PARTS, (full, "PATROLLED_ENTRIES", budget)])
 
 
 def test_after_a_restart_each_collection_lists_only_some_old_epochs_and_calls_for_the_next():
@@ -244,7 +246,7 @@ def test_after_a_restart_each_collection_lists_only_some_old_epochs_and_calls_fo
         assert 1 < runs < 20 and back.isdisjoint(world.objects.stored)
         await lab.verify()
 
-    small = (tidying, "PATROLLED_ENTRIES", 0), (tidying, "DOUBTED_ENTRIES", 1), (untidy, "_EPOCHS_A_NOTE", 3)
+    small = (full, "PATROLLED_ENTRIES", 0), (full, "DOUBTED_ENTRIES", 1), (deletion, "_EPOCHS_A_NOTE", 3)
     simulate(0, story, [*SMALL_PARTS, *small])
 
 
@@ -287,8 +289,8 @@ def _never(release):
         ),
         pytest.param((tally.Tally, "release", _twice(tally.Tally.release)), id="links are taken off twice"),
         pytest.param((tally.Tally, "release", _never(tally.Tally.release)), id="links are never taken off"),
-        pytest.param((tidying.Tidier, "_find_upkeep", _nothing), id="the collector's own objects go"),
-        pytest.param((untidy, "_notes", lambda *_: {}), id="a crash leaves no note"),
+        pytest.param((full.Tidier, "_find_upkeep", _nothing), id="the collector's own objects go"),
+        pytest.param((deletion, "_notes", lambda *_: {}), id="a crash leaves no note"),
     ],
 )
 def test_a_planted_bug_is_caught(planted, monkeypatch):

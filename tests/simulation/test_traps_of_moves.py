@@ -10,20 +10,20 @@ from test_hung_reads import delay
 from test_restarts import NO_SCRUB, restart, with_and_without
 
 from hedgerow.cluster.map import changes, coverage
-from hedgerow.cluster.map.first import machine_of
+from hedgerow.cluster.map.cluster_file import machine_of
 from hedgerow.cluster.replicas import names
 from hedgerow.cluster.replicas.disk import Disk
 from hedgerow.cluster.replicas.placement import slot_of
-from hedgerow.cluster.replicas.repair import drops, fetching, following, keeper, placing, plans
+from hedgerow.cluster.replicas.repair import catalog, fetching, following, keeper, placing, plans
 from hedgerow.cluster.replicas.repair.making import Maker
 from hedgerow.cluster.replicas.repair.messages import DROP, GIVE, Receipt
 from hedgerow.errors import Unavailable
 from hedgerow.format.marks import Mark
 from hedgerow.storage.coding import fragments
-from hedgerow.storage.coding.keys import held_of
+from hedgerow.storage.coding.fragments import held_of
+from hedgerow.storage.copies import secure
 from hedgerow.storage.folder import FolderObjects
 from hedgerow.storage.objects import Absent, Lost, object_name
-from hedgerow.storage.securing import secure
 
 FIVE = "a b c d e"
 
@@ -77,7 +77,7 @@ def test_nor_for_parity_that_was_wrongly_made_and_passes_its_checksum(faults, ou
         simulate(0, FIVE, story, [*SMALL_PIECES, (fragments, "stored", wrongly), *faults])
 
 
-@with_and_without(drops, "is_current", lambda *_: True)
+@with_and_without(catalog, "is_current", lambda *_: True)
 def test_a_late_order_drops_nothing_that_a_newer_map_counts_on(faults, outcome):
     async def story(world):
         storm, a, late = await filled(world), world.machines["a"], []

@@ -14,15 +14,15 @@ from world import START
 
 from faults import provenance
 from hedgerow.api.access import OWNER
-from hedgerow.collect import check, counts, epochs, full, sparing
+from hedgerow.collect import check, epochs, full, sparing, tally
 from hedgerow.collect.published import is_garbage
 from hedgerow.engine.core import Engine
-from hedgerow.index import workshop
+from hedgerow.index import executor
 from hedgerow.index.feed import Feed
 from hedgerow.index.shard import Shard
 from hedgerow.service import messages
 from hedgerow.service.registry import serve
-from hedgerow.storage.coding.keys import name_of
+from hedgerow.storage.coding.fragments import name_of
 from hedgerow.storage.objects import object_name
 from hedgerow.storage.refs import Life
 
@@ -70,7 +70,7 @@ class Store:
 def run(story, spares_whole_epochs=True):
     async def main(world):
         with pytest.MonkeyPatch.context() as patch:
-            patch.setattr(workshop, "monotonic", world.loop.time)
+            patch.setattr(executor, "monotonic", world.loop.time)
             patch.setattr(time, "time", lambda: START + world.loop.now)  # Objects' names follow from it.
             patch.setattr(sparing.Look, "_stays_partial", lambda *_: spares_whole_epochs)
             await story(world, await Store().open(world))
@@ -120,14 +120,14 @@ def test_what_a_branch_names_is_a_loss_until_that_is_deleted():
 
 def test_check_has_lost_counts_made_again(monkeypatch):
     async def story(world, store):
-        [name] = [it async for names in (await counts.Counts.load(store.engine)).objects() for it in names]
+        [name] = [it async for names in (await tally.Counts.load(store.engine)).objects() for it in names]
         await store.spoil(name, 3)
         await world.until(store.beyond_repair)
         assert not (await check.check(store.engine)).findings
         await full.collect_if_due(store.engine)
         await world.until(lambda: not (store.missing() or store.held(name)), 5)
 
-    monkeypatch.setattr(counts, "INLINE_KEYS", 0)
+    monkeypatch.setattr(tally, "INLINE_KEYS", 0)
     monkeypatch.setattr(full, "_REST_RATIO", 0)
     run(story)
 

@@ -7,9 +7,9 @@ import pyarrow as pa
 import pytest
 from history import History, collect
 from test_cold_starts import run_on
-from world import EAGER_PARKING, NO_RIDING, simulate
+from world import EAGER_PARKING, NO_INLINE_PACKS, simulate
 
-from hedgerow.collect import check, epochs, full, logparts, replaced, sparing
+from hedgerow.collect import check, epochs, full, logparts, retention, sparing
 from hedgerow.collect.parking import Parker
 from hedgerow.collect.routine import Collector
 from hedgerow.engine import identity
@@ -18,7 +18,7 @@ from hedgerow.format import records
 from hedgerow.service import messages
 from hedgerow.storage.refs import Life
 
-LIMITS = pytest.mark.parametrize("most_kept", [replaced.MOST_KEPT, 0])
+LIMITS = pytest.mark.parametrize("most_kept", [retention.MOST_KEPT, 0])
 """With the second, more was replaced than is kept for older refs, so only sparing can save it."""
 
 
@@ -49,7 +49,7 @@ async def start_cold(world, refs, is_folder=False):
     world.refs.entries = dict(refs)
     await asyncio.sleep(10)
     process = await world.start()
-    process.engine.commits.packs.may_ride = not is_folder
+    process.engine.commits.packs.may_inline = not is_folder
     run_on(process, Life(1), Life(2), Life(3))
     return process
 
@@ -86,7 +86,7 @@ async def verify(world, newer):
 @pytest.mark.parametrize(
     ("is_folder", "lost", "most_kept"),
     [
-        *product([False, True], ["rows", "pin"], [replaced.MOST_KEPT]),
+        *product([False, True], ["rows", "pin"], [retention.MOST_KEPT]),
         *[(False, "rows", 0), (False, "pin", 0), (True, "rows", 0)],
     ],
 )
@@ -104,7 +104,7 @@ def test_what_both_refs_named_outlasts_its_replacement(use, is_folder, lost, mos
         assert not (await check.check(process.engine)).orphaned
         await verify(world, newer)
 
-    simulate(0, story, [*EAGER_PARKING, *NO_RIDING * is_folder, (replaced, "MOST_KEPT", most_kept)])
+    simulate(0, story, [*EAGER_PARKING, *NO_INLINE_PACKS * is_folder, (retention, "MOST_KEPT", most_kept)])
 
 
 @pytest.mark.parametrize("use", [replace_tables, replace_blocks])
@@ -122,7 +122,7 @@ def test_a_folder_knows_that_its_refs_lack_what_left_no_object(use, lost):
         await collect(process)
         await verify(world, newer)
 
-    simulate(0, story, [*EAGER_PARKING, *NO_RIDING, (replaced, "MOST_KEPT", 0)])
+    simulate(0, story, [*EAGER_PARKING, *NO_INLINE_PACKS, (retention, "MOST_KEPT", 0)])
 
 
 @pytest.mark.parametrize("most_named", [4096, 0])
@@ -147,7 +147,7 @@ def test_a_block_that_only_the_newer_refs_had_made_is_kept(most_named, lost, mos
         assert not made & await upkeep(process)
         await verify(world, newer)
 
-    simulate(0, story, [(replaced, "MOST_KEPT", most_kept), (sparing, "_MOST_NAMED", most_named)])
+    simulate(0, story, [(retention, "MOST_KEPT", most_kept), (sparing, "_MOST_NAMED", most_named)])
 
 
 @LIMITS
@@ -162,7 +162,7 @@ def test_a_table_that_only_the_newer_refs_had_made_is_kept(most_kept):
         await collect(process)
         await verify(world, newer)
 
-    simulate(0, story, [*EAGER_PARKING, (replaced, "MOST_KEPT", most_kept)])
+    simulate(0, story, [*EAGER_PARKING, (retention, "MOST_KEPT", most_kept)])
 
 
 @LIMITS
@@ -180,7 +180,7 @@ def test_no_table_is_replaced_before_the_look(most_kept):
         await rounds(process)
         await verify(world, newer)
 
-    simulate(0, story, [*EAGER_PARKING, (replaced, "MOST_KEPT", most_kept)])
+    simulate(0, story, [*EAGER_PARKING, (retention, "MOST_KEPT", most_kept)])
 
 
 @pytest.mark.parametrize("ending", ["a week", "accept-refs and no room"])
@@ -206,7 +206,7 @@ def test_they_are_freed_in_the_end(ending):
         checked = await check.check(process.engine)
         assert not (checked.findings or checked.orphaned)
 
-    simulate(0, story, [*EAGER_PARKING, (replaced, "KEPT_SECONDS", 5000), (sparing, "SPARED_SECONDS", 5000)])
+    simulate(0, story, [*EAGER_PARKING, (retention, "KEPT_SECONDS", 5000), (sparing, "SPARED_SECONDS", 5000)])
 
 
 def test_a_store_that_was_started_cold_spares_none_that_it_made_later():
@@ -219,10 +219,10 @@ def test_a_store_that_was_started_cold_spares_none_that_it_made_later():
         await replace_tables(history, process)
         await replace_blocks(history, process)
         old = needed - await upkeep(process)
-        assert old and old <= await replaced.kept(process.engine)
+        assert old and old <= await retention.kept_replaced(process.engine)
         await asyncio.sleep(5000)
         await rounds(process, 3)
         assert not old & world.objects.stored.keys()
         assert not world.refs.under(records.RETIRED)
 
-    simulate(0, story, [*EAGER_PARKING, (replaced, "KEPT_SECONDS", 5000)])
+    simulate(0, story, [*EAGER_PARKING, (retention, "KEPT_SECONDS", 5000)])

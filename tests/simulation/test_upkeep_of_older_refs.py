@@ -16,7 +16,7 @@ from test_upkeep_of_newer_refs import (
 )
 from world import EAGER_PARKING, simulate
 
-from hedgerow.collect import check, deletion, epochs, keys, parking, replaced
+from hedgerow.collect import check, deletion, epochs, keys, parking, retention
 from hedgerow.engine import identity
 from hedgerow.errors import Unavailable, WrongStore
 from hedgerow.service import messages
@@ -69,7 +69,7 @@ def test_those_that_are_too_old_are_refused_and_the_newer_still_serve(use, cause
         assert await deletion.why_kept(process.engine)
         await verify(world, newer)
 
-    simulate(0, story, [*EAGER_PARKING * (use is replace_tables), (replaced, "MOST_KEPT", 0)])
+    simulate(0, story, [*EAGER_PARKING * (use is replace_tables), (retention, "MOST_KEPT", 0)])
 
 
 def test_a_refusal_does_not_count_in_a_later_mix_up():
@@ -87,7 +87,7 @@ def test_a_refusal_does_not_count_in_a_later_mix_up():
             await process.request(messages.AcceptRefs(call_id="second"))
         assert await process.request(messages.AcceptRefs(call_id="third"))
 
-    simulate(0, story, [(replaced, "MOST_KEPT", 0)])
+    simulate(0, story, [(retention, "MOST_KEPT", 0)])
 
 
 def test_a_repetition_accepts_them_and_what_is_sound_reads():
@@ -113,7 +113,7 @@ def test_a_repetition_accepts_them_and_what_is_sound_reads():
         assert (await process.request(messages.Describe("resident"))).rows == 8
         assert (await check.check(process.engine)).missing
 
-    simulate(0, story, [*EAGER_PARKING, (replaced, "MOST_KEPT", 0)])
+    simulate(0, story, [*EAGER_PARKING, (retention, "MOST_KEPT", 0)])
 
 
 @USES
@@ -127,12 +127,12 @@ def test_routine_rounds_free_them_in_the_end(use, ending, monkeypatch):
         if ending == "time":
             await asyncio.sleep(5000)
         else:
-            monkeypatch.setattr(replaced, "MOST_KEPT", 0)
+            monkeypatch.setattr(retention, "MOST_KEPT", 0)
         await rounds(process, 3)
         assert not old & world.objects.stored.keys() and not world.refs.under(keys.REPLACED)
         await verify(world, world.refs.entries)
 
-    simulate(0, story, [*EAGER_PARKING, (replaced, "KEPT_SECONDS", 5000)])
+    simulate(0, story, [*EAGER_PARKING, (retention, "KEPT_SECONDS", 5000)])
 
 
 def test_a_table_whose_replacement_failed_stays(monkeypatch):
@@ -147,12 +147,12 @@ def test_a_table_whose_replacement_failed_stays(monkeypatch):
         history, process, needed = await begin(world)
         monkeypatch.setattr(parking.epochs, "open_next", overtaken)
         await replace_tables(history, process)
-        assert await replaced.kept(process.engine) & needed
+        assert await retention.kept_replaced(process.engine) & needed
         await asyncio.sleep(5000)
         await rounds(process)
         await verify(world, world.refs.entries)
 
-    simulate(0, story, [*EAGER_PARKING, (replaced, "KEPT_SECONDS", 5000)])
+    simulate(0, story, [*EAGER_PARKING, (retention, "KEPT_SECONDS", 5000)])
 
 
 @USES
@@ -171,7 +171,7 @@ def test_a_full_collection_frees_them(use, ending):
         assert not old & world.objects.stored.keys() and not world.refs.under(keys.REPLACED)
         await verify(world, world.refs.entries)
 
-    simulate(0, story, [*EAGER_PARKING, (replaced, "KEPT_SECONDS", 5000)])
+    simulate(0, story, [*EAGER_PARKING, (retention, "KEPT_SECONDS", 5000)])
 
 
 @pytest.mark.parametrize("has_room", [False, True])

@@ -18,7 +18,7 @@ from hedgerow.collect.routine import Collector
 from hedgerow.errors import NotFound, Unavailable
 from hedgerow.format import keyed_rows, payloads, records
 from hedgerow.service import messages
-from hedgerow.service.uploads import HoldUpload, ImportKeyed, Lacking, PutPart, lent
+from hedgerow.service.audio import HoldUpload, ImportKeyed, Lacking, PutPart, lent
 
 SMALL_PARTS = [(payloads, "PART_BYTES", 20_000)]
 

@@ -7,7 +7,7 @@ import pytest
 from test_random_histories import SEEDS, Story, collect
 from world import simulate
 
-from hedgerow.collect import logparts, usage
+from hedgerow.collect import logparts
 from hedgerow.errors import Unavailable
 from hedgerow.format.usage import Usage
 
@@ -23,7 +23,7 @@ def test_the_sums_equal_a_count_of_the_whole_log(seed):
             while told.running:
                 await told.rest(0.3)
                 with suppress(Unavailable):
-                    await usage.count(world.random.choice(told.processes).engine)
+                    await logparts.count_usage(world.random.choice(told.processes).engine)
 
         async def work(name):
             for turn in range(6):
@@ -43,7 +43,7 @@ def test_the_sums_equal_a_count_of_the_whole_log(seed):
 
         await collect(process := await world.start())
         engine = process.engine
-        counted = await usage.count(engine)
+        counted = await logparts.count_usage(engine)
         log = {number: it async for number, it in logparts.entries(engine, 1, counted.upto)}
         whole = Usage().plus(it for number, it in log.items() if it and number not in counted.leaving)
         assert (counted.by_token, counted.by_producer) == (whole.by_token, whole.by_producer)

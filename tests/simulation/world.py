@@ -17,19 +17,19 @@ from unittest.mock import patch
 
 import hedgerow.service.handlers  # noqa: F401
 from hedgerow.api.access import OWNER
-from hedgerow.collect import archive, check, compaction, counts, keys, ledger, logparts, parking, tally
+from hedgerow.collect import archive, check, compaction, epochs, keys, logparts, parking, tally
 from hedgerow.collect import names as object_names
 from hedgerow.engine import sorted_tables
 from hedgerow.engine.core import Engine
 from hedgerow.engine.data import compacted as finding_compacted
-from hedgerow.engine.data import log_pages
+from hedgerow.engine.data import segment_log
 from hedgerow.engine.data import segment_log as log
-from hedgerow.engine.graph import packs
+from hedgerow.engine.graph import commits
 from hedgerow.engine.landing import batch
 from hedgerow.engine.operations.allowance import here_or_by_deputy
 from hedgerow.errors import Unavailable
-from hedgerow.format import compacted, shelves
-from hedgerow.index import workshop
+from hedgerow.format import bundle, shelves
+from hedgerow.index import executor
 from hedgerow.index.feed import Feed
 from hedgerow.index.shard import Shard
 from hedgerow.service.errands import serve_with_help
@@ -45,32 +45,32 @@ SMALL_SIZES = [
     (log, "BLOCK", 8),
     (logparts, "BLOCK", 8),
     (log, "PAGE_ENTRIES", 3),
-    (log_pages, "PAGE_ENTRIES", 3),
+    (segment_log, "PAGE_ENTRIES", 3),
     (logparts, "BULK_KEYS", 3),
     (keys, "BULK_KEYS", 3),
     (keys, "_FIRST_PAGE_KEYS", 1),
     (keys, "_PAGE_KEYS", 4),
     (archive, "LEAST_KEYS", 2),
     (shelves, "ENTRIES", 16),
-    (compacted, "STRETCH", 16),
-    (compacted, "STRETCHES_A_RECORD", 2),
+    (bundle, "STRETCH", 16),
+    (bundle, "STRETCHES_A_RECORD", 2),
     (compaction, "LEAST_MEMBERS", 2),
     (compaction, "LEAST_NEW", 4),
     (finding_compacted, "MANY", 2),
     (object_names, "MEMORY_BYTES", 300),
     (gathering, "_MANY_SMALL", 2),
-    (ledger, "_INLINE_BYTES", 150),
+    (epochs, "_INLINE_BYTES", 150),
     (check, "_PACKS_A_STEP", 9),
-    (counts, "INLINE_KEYS", 20),
+    (tally, "INLINE_KEYS", 20),
     (tally, "_PACKS_A_SAVE", 12),
     (batch, "SHARED_TAIL", 6),
     (batch, "PRIVATE_TAIL", 10),
-    (packs, "RIDING_BYTES", 800),
-    (packs, "_PACKS_AT_ONCE", 3),
+    (commits, "INLINE_BYTES", 800),
+    (commits, "_PACKS_AT_ONCE", 3),
 ]
 
 # Every pack is then an object before it is published, as a large one is.
-NO_RIDING = [(packs, "RIDING_BYTES", 0)]
+NO_INLINE_PACKS = [(commits, "INLINE_BYTES", 0)]
 
 # Every ref is then parked as soon as it can be, in tables of several levels.
 EAGER_PARKING = [
@@ -318,7 +318,7 @@ def simulate(seed, story, settings=()):
             in_this_thread(os, "urandom", world.random.randbytes),
             in_this_thread(random, "randrange", world.random.randrange),
             in_this_thread(time, "monotonic", loop.time),
-            in_this_thread(workshop, "monotonic", loop.time),
+            in_this_thread(executor, "monotonic", loop.time),
             in_this_thread(time, "time", lambda: START + loop.now),
         ]:
             stack.enter_context(patch.object(target, name, value))

@@ -7,7 +7,7 @@ from contextlib import contextmanager
 from pathlib import Path
 
 from hedgerow.cluster.settings.config import S3
-from hedgerow.cluster.settings.ports import reserve
+from hedgerow.cluster.settings.setup import reserve
 
 GARAGE = Path(__file__).parents[2] / ".tools/garage/bin/garage"
 

@@ -5,8 +5,8 @@ import asyncio
 import pytest
 
 from hedgerow.storage.coding import fragments
-from hedgerow.storage.coding.keys import Held, key_of
-from hedgerow.storage.object_logs.bodies import Bodies
+from hedgerow.storage.coding.fragments import Held, key_of
+from hedgerow.storage.object_logs.held import Bodies
 from hedgerow.storage.objects import object_name
 
 

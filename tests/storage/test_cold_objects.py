@@ -10,7 +10,7 @@ import threading
 import pytest
 
 from hedgerow.errors import Unavailable
-from hedgerow.storage import cold
+from hedgerow.storage import urgency
 from hedgerow.storage.object_logs import LoggedObjects, records
 from hedgerow.storage.objects import object_name
 
@@ -23,7 +23,7 @@ def is_direct(descriptor):
 
 
 async def put_cold(objects, data):
-    with cold.putting_cold():
+    with urgency.putting_cold():
         await objects.put(name := object_name(1, data), data)
     return await objects.get(name)
 
@@ -49,14 +49,14 @@ def test_all_but_its_end_is_written_directly_and_in_short_steps_beside_small_wri
     monkeypatch.setattr(os, "fdatasync", lambda to: synced.append(len(steps)) or sync(to))
     asyncio.run(put_cold(objects, DATA))
     assert steps == [len(DATA) - sum(cached)]
-    assert cold.CACHED_BYTES <= sum(cached) < 2 * cold.CACHED_BYTES
+    assert urgency.CACHED_BYTES <= sum(cached) < 2 * urgency.CACHED_BYTES
     asyncio.run(objects.put(object_name(2, DATA), DATA))
     assert cached[-1] == len(DATA)
 
-    monkeypatch.setattr(cold, "SHARED_SECONDS", 3600)
+    monkeypatch.setattr(urgency, "SHARED_SECONDS", 3600)
     asyncio.run(objects.put(object_name(1, b"small"), b"small"))
     assert asyncio.run(put_cold(objects, DATA[::-1])) == DATA[::-1]
-    assert max(steps[1:]) == cold.SHARED_STEP_BYTES
+    assert max(steps[1:]) == urgency.SHARED_STEP_BYTES
     assert synced == list(range(1, len(steps) + 1))
 
 
@@ -93,13 +93,13 @@ def test_a_disk_that_fails_leaves_nothing(tmp_path, monkeypatch, call):
     assert not [path for path in tmp_path.rglob("*") if path.is_file()]
 
 
-@pytest.mark.parametrize(("shared_seconds", "at_once"), [(0, cold.WRITES_AT_ONCE), (3600, 1)])
+@pytest.mark.parametrize(("shared_seconds", "at_once"), [(0, urgency.WRITES_AT_ONCE), (3600, 1)])
 def test_others_do_not_wait_behind_those_that_wait_for_the_disk(
     tmp_path, monkeypatch, shared_seconds, at_once
 ):
-    monkeypatch.setattr(cold, "SHARED_SECONDS", shared_seconds)
+    monkeypatch.setattr(urgency, "SHARED_SECONDS", shared_seconds)
     objects, begun, may_write = LoggedObjects(tmp_path), [], threading.Event()
-    monkeypatch.setattr(cold, "write_start", lambda *_: begun.append(1) or may_write.wait() * 0)
+    monkeypatch.setattr(urgency, "write_start", lambda *_: begun.append(1) or may_write.wait() * 0)
     parts = [DATA[start:] for start in range(20)]
 
     async def run():

@@ -7,7 +7,7 @@ from pathlib import Path
 import pytest
 from test_log_faults import only_cached
 
-from hedgerow.storage import cached_pages
+from hedgerow.storage import locks
 from hedgerow.storage.object_logs import HeldObjects, records
 from hedgerow.storage.objects import object_name
 
@@ -22,7 +22,7 @@ def test_neither_the_scrubs_read_nor_a_report_takes_the_cache_for_the_disk(tmp_p
         assert await objects.logged_on_disk([name]) == logged
         path = Path(objects.file(name) if objects.has_file(name) else objects.log_file(1))
         only_cached(monkeypatch, path, 5000)
-        monkeypatch.setattr(cached_pages, "_read_directly", lambda _, start, count: bytes(min(count, 20_000)))
+        monkeypatch.setattr(locks, "_read_directly", lambda _, start, count: bytes(min(count, 20_000)))
         assert await objects.size_on_disk(name) is None
         assert await objects.logged_on_disk([name]) == {}
         assert await objects.get(name) == data

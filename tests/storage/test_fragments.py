@@ -9,8 +9,7 @@ from hedgerow.engine.payloads import parts
 from hedgerow.errors import Unavailable
 from hedgerow.format import payloads
 from hedgerow.storage.coding import fragments
-from hedgerow.storage.coding.fragments import HEADER_BYTES, Fragment
-from hedgerow.storage.coding.keys import Held, key_of
+from hedgerow.storage.coding.fragments import HEADER_BYTES, Fragment, Held, key_of
 from hedgerow.storage.coding.pieces import FULL_BYTES, NEARLY_FULL_BYTES, Cut, choose_k
 from hedgerow.storage.objects import object_name
 

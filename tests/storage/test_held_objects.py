@@ -6,9 +6,9 @@ from pathlib import Path
 import pytest
 from blake3 import blake3
 
-from hedgerow.storage import cold
+from hedgerow.storage import urgency
 from hedgerow.storage.coding import fragments
-from hedgerow.storage.coding.keys import WHOLE, Given, Held, Read, key_of
+from hedgerow.storage.coding.fragments import WHOLE, Given, Held, Read, key_of
 from hedgerow.storage.object_logs import HeldObjects, records
 from hedgerow.storage.objects import object_name
 
@@ -58,7 +58,7 @@ def test_a_damaged_fragment_is_found_and_another_put_mends_it(objects):
 def test_a_small_put_does_not_wait_for_a_backlog_of_audio(tmp_path):
     async def put_all():
         objects, parts = HeldObjects(tmp_path), [bytes([n]) * 600_000 for n in range(10)]
-        with cold.putting_cold():
+        with urgency.putting_cold():
             audio = [objects.start_put(object_name(1, part), part) for part in parts]
         await objects.start_put(NAME, DATA)
         before = sum(put.done() for put in audio)

@@ -3,8 +3,7 @@ import random
 import pytest
 
 from hedgerow.storage.coding import fragments
-from hedgerow.storage.coding.keys import Held, key_of
-from hedgerow.storage.coding.piecing import piecings
+from hedgerow.storage.coding.fragments import Held, key_of, piecings
 from hedgerow.storage.objects import object_name
 
 

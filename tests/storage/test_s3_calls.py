@@ -10,7 +10,7 @@ from http.server import BaseHTTPRequestHandler, ThreadingHTTPServer
 import pytest
 
 from hedgerow.errors import Unavailable
-from hedgerow.storage import silence
+from hedgerow.storage import reachability
 from hedgerow.storage.objects import Absent, Damaged, Lost, Span, object_name
 
 s3 = pytest.importorskip("hedgerow.storage.s3")
@@ -128,7 +128,7 @@ def test_a_larger_upload_has_longer(connect, bucket, monkeypatch):
 
 
 def test_an_upload_fails_once_small_reads_get_no_answer_either(connect, bucket, monkeypatch):
-    monkeypatch.setattr(silence, "TICK_SECONDS", 0.01)
+    monkeypatch.setattr(reachability, "TICK_SECONDS", 0.01)
     answering = threading.Event()
     monkeypatch.setattr(Handler, "do_PUT", lambda _: answering.wait())
     monkeypatch.setattr(Handler, "do_GET", lambda _: answering.wait())
@@ -143,7 +143,7 @@ def test_a_link_that_carries_only_small_requests_passes_for_no_bucket(connect, b
     def put(handler, small=Handler.do_PUT):
         answering.wait() if int(handler.headers["Content-Length"]) > 1400 else small(handler)
 
-    monkeypatch.setattr(silence, "TICK_SECONDS", 0.05)
+    monkeypatch.setattr(reachability, "TICK_SECONDS", 0.05)
     monkeypatch.setattr(Handler, "do_PUT", put)
     monkeypatch.setattr(s3.S3Objects, "_delete", lambda *_: asyncio.sleep(0))
     answering = threading.Event()
@@ -157,18 +157,18 @@ def test_a_link_that_carries_only_small_requests_passes_for_no_bucket(connect, b
 
 
 def test_a_call_goes_on_for_as_long_as_small_reads_are_answered_and_none_is_sent_when_idle(monkeypatch):
-    monkeypatch.setattr(silence, "TICK_SECONDS", 0)
+    monkeypatch.setattr(reachability, "TICK_SECONDS", 0)
     asked, is_cut = [], False
 
     async def ask():
-        async with vigil.over_call():
+        async with check.over_call():
             asked.append(1)
             if is_cut:
                 raise Unavailable("it refuses connections")
 
     async def call(probes):
         wanted = len(asked) + probes
-        async with vigil.over_call():
+        async with check.over_call():
             while len(asked) < wanted:
                 await asyncio.sleep(0)
 
@@ -185,7 +185,7 @@ def test_a_call_goes_on_for_as_long_as_small_reads_are_answered_and_none_is_sent
         await asyncio.sleep(0.01)
         assert len(asked) == before
 
-    vigil = silence.Vigil("the bucket", ask)
+    check = reachability.Reachability("the bucket", ask)
     asyncio.run(main())
 
 
@@ -211,7 +211,7 @@ def script(connect, monkeypatch):
         monkeypatch.setattr(Handler, method, serve, raising=False)
     monkeypatch.setattr(s3, "HEDGE_SECONDS", 0.05)
     monkeypatch.setattr(s3, "SILENT_SECONDS", 600)
-    monkeypatch.setattr(silence, "TICK_SECONDS", 600)
+    monkeypatch.setattr(reachability, "TICK_SECONDS", 600)
     yield steps
     ended.set()
 

@@ -128,7 +128,7 @@ def test_checkpoints_keep_the_wal_short_and_exclude_every_writer(path, refs, mon
         if "wal_checkpoint" in statement:
             with path.open("rb") as file:
                 writing = sqlite_files.Range(sqlite_files._WRITING)
-                excluded.append(bool(sqlite_files.byte_locks.held(file.fileno(), writing)))
+                excluded.append(bool(sqlite_files.locks.held_lock(file.fileno(), writing)))
 
     database._connection.set_trace_callback(watch)
     for number in range(40):

@@ -12,7 +12,7 @@ from typing import Protocol, cast
 import pyarrow as pa
 
 from hedgerow.backup.cut import Cut
-from hedgerow.collect.ledger import Ledger
+from hedgerow.collect.epochs import Ledger
 from hedgerow.collect.mark import Marker, linked_packs
 from hedgerow.collect.names import Names
 from hedgerow.engine.data.segment_log import Log

@@ -10,9 +10,9 @@ from msgspec.structs import replace
 from hedgerow.collect import full, keys
 from hedgerow.collect.sparing import GIVEN_UP, SPARED
 from hedgerow.collect.sweep import Swept
-from hedgerow.engine.landing.notices import RESERVED
+from hedgerow.engine.landing.reservation import RESERVED
 from hedgerow.errors import InvalidInput
-from hedgerow.format import check_version, compacted, records, shelves
+from hedgerow.format import bundle, check_version, records, shelves
 from hedgerow.format.marks import HISTORY, History, Mark
 from hedgerow.format.records import Epoch, Store, decode, encode
 from hedgerow.storage.refs import MAP, Refs
@@ -40,7 +40,7 @@ _LEFT_BEHIND = (
     *(keys.ARCHIVED, keys.PARKED),  # They hold revisions. Without them, a round's work is done again.
     *(keys.UNCHANGED, records.LAST_REMOVAL, records.LAST_RIVAL_WRITE),  # Only their revisions mean anything.
     *(records.BUNDLE, records.BUNDLER, keys.COUNTS, records.RETIRED, keys.UNTIDY),  # Caches, and garbage.
-    *(compacted.PREFIX, keys.COMPACTED),  # A cache too.
+    *(bundle.PREFIX, keys.COMPACTED),  # A cache too.
     records.PACK,  # They are copied as objects.
 )
 _LAST_KEY = "\U0010ffff"

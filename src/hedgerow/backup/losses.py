@@ -10,13 +10,12 @@ from hedgerow.backup import contents
 from hedgerow.backup.contents import Copy, Readable, Walk
 from hedgerow.backup.cut import Cut
 from hedgerow.backup.protocol import CountUnread, Exchange
-from hedgerow.collect.linked import SEGMENTS_AT_ONCE
-from hedgerow.collect.lost_parts import LostAudio
+from hedgerow.collect.losses import LostAudio
 from hedgerow.collect.mark import Marker
+from hedgerow.collect.published import SEGMENTS_AT_ONCE
 from hedgerow.engine.data.segment_log import Log
 from hedgerow.engine.data.segments import Segments
-from hedgerow.engine.graph.commits import Commits
-from hedgerow.engine.graph.packs import Packs
+from hedgerow.engine.graph.commits import Commits, Packs
 from hedgerow.engine.graph.version import Version
 from hedgerow.engine.sorted_tables import SortedTables
 from hedgerow.errors import Unavailable
@@ -130,7 +129,7 @@ async def _absorbed(cut: Cut, copy: Copy) -> Version | None:
 
 def _commits(copy: Copy) -> Commits:
     packs = Packs(cast(Refs, _NoRefs()), cast(Objects, copy))
-    packs.may_ride = False
+    packs.may_inline = False
     return Commits(packs, _CACHE_BYTES)
 
 

@@ -181,7 +181,7 @@ class _Pass:
         self._excused = excused
         self._copier = copier
         self._cut = cut
-        self._riding: dict[str, Bytes] = {
+        self._inline: dict[str, Bytes] = {
             name: data for name, data in cut.packs.items() if is_intact(name, data)
         }
         self._lost: set[str] = set()
@@ -218,14 +218,14 @@ class _Pass:
         for start in range(0, len(names), contents.NAMES_AT_ONCE):
             self.at_hand.clear()
             lacking = await self._copier.lacking(names[start : start + contents.NAMES_AT_ONCE])
-            if riding := [(name, self._riding[name]) for name in lacking if name in self._riding]:
-                await self._keep(riding)
-            left = [name for name in lacking if name not in self._riding]
+            if inline := [(name, self._inline[name]) for name in lacking if name in self._inline]:
+                await self._keep(inline)
+            left = [name for name in lacking if name not in self._inline]
             await map_limited(self._drain, [left] * min(CALLS_AT_ONCE, len(left)))
 
     async def get(self, name: str, span: Span | None = None) -> Bytes:
-        if name in self._riding:
-            return self._riding[name]
+        if name in self._inline:
+            return self._inline[name]
         try:
             return await self._copier.local.get(name, span)
         except Lost:

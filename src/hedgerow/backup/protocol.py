@@ -9,7 +9,7 @@ import pyarrow as pa
 
 from hedgerow.api.limits import COMMIT_ID
 from hedgerow.api.request import DATA_BYTES, LISTS_BYTES, NAMES_BYTES, Access, Cost, Request
-from hedgerow.collect.linked import SEGMENTS_AT_ONCE
+from hedgerow.collect.published import SEGMENTS_AT_ONCE
 from hedgerow.errors import InvalidInput
 from hedgerow.storage.objects import NAME, Bytes
 

@@ -26,7 +26,7 @@ from hedgerow.backup.protocol import Exchange
 from hedgerow.collect import keys, sparing
 from hedgerow.engine import identity
 from hedgerow.engine.core import Engine
-from hedgerow.engine.incarnation import Incarnation
+from hedgerow.engine.identity import Incarnation
 from hedgerow.engine.operations import directory
 from hedgerow.errors import AlreadyExists, HedgerowError, InvalidInput, Unavailable, WrongStore
 from hedgerow.format import check_version, records

@@ -14,15 +14,13 @@ import uvloop
 
 from hedgerow import Store
 from hedgerow.bench import lean
-from hedgerow.bench.cycle import Cycle, Session
+from hedgerow.bench.cycle import Cycle, Rules, Session
 from hedgerow.bench.data import seed_of
 from hedgerow.bench.neighbours import be_neighbours
 from hedgerow.bench.plan import plan_of
 from hedgerow.bench.pool import tick
 from hedgerow.bench.records import Account, Crossing, NodeUsage, Outcome, Pinned
-from hedgerow.bench.rules import Rules
-from hedgerow.bench.scripts import Fate
-from hedgerow.bench.settings import Settings
+from hedgerow.bench.settings import Fate, Settings
 from hedgerow.errors import NotFound, Unavailable
 
 CROSSING_INTERVAL_SECONDS = 0.5

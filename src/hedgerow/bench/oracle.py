@@ -11,8 +11,7 @@ from hedgerow.bench.calls import WrongAnswer, expect, persist
 from hedgerow.bench.data import Producer, Words, count_from
 from hedgerow.bench.plan import Indices, Kind, Plan, plan_of, with_changes
 from hedgerow.bench.pool import tick
-from hedgerow.bench.scripts import MOST_ATTEMPTS, Version
-from hedgerow.bench.settings import Settings
+from hedgerow.bench.settings import MOST_ATTEMPTS, Settings, Version
 from hedgerow.errors import HedgerowError, Unavailable
 
 GET_ROWS = 1_000

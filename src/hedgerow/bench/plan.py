@@ -13,8 +13,7 @@ import numpy.typing as npt
 import pyarrow as pa
 
 from hedgerow.bench.data import KEY, Corpus, Producer, Words, count_from, fractions, scramble, seed_of
-from hedgerow.bench.scripts import BAD_DAY, MOST_ATTEMPTS, SCRIPTS, Attempt, Fate, Twist, Version
-from hedgerow.bench.settings import Settings
+from hedgerow.bench.settings import BAD_DAY, MOST_ATTEMPTS, SCRIPTS, Attempt, Fate, Settings, Twist, Version
 
 Indices: TypeAlias = npt.NDArray[np.intp]
 

@@ -1,11 +1,21 @@
-"""What the drivers write down, and hand to the first machine."""
+"""What the drivers measure and write down, and hand to the first machine."""
 
+import contextlib
+import os
+import threading
+import time
+from collections.abc import Iterator
 from enum import IntEnum
 from typing import Any, TypeAlias
 
 import msgspec
 import numpy as np
 import numpy.typing as npt
+
+from hedgerow.util.tcp import TcpMeter
+
+# ------------------------------------------------------------------------------------------------------------
+# What the drivers write down, and hand to the first machine.
 
 MOST_PROBLEMS = 20
 
@@ -98,3 +108,27 @@ class Account(msgspec.Struct):
 
 def cycles_of(accounts: list[Account]) -> Cycles:
     return np.frombuffer(b"".join(account.cycles for account in accounts), CYCLE)
+
+
+# ------------------------------------------------------------------------------------------------------------
+# A driver's own costs, taken from the operating system and not from the client's word.
+
+
+class Meter:
+    def __init__(self) -> None:
+        self._lock = threading.Lock()
+        self._generator_seconds = 0.0
+        self._tcp = TcpMeter()
+
+    @contextlib.contextmanager
+    def generating(self) -> Iterator[None]:
+        """Counts the CPU time of the block as the generator's."""
+        before = time.thread_time()
+        yield
+        with self._lock:
+            self._generator_seconds += time.thread_time() - before
+
+    def read(self) -> Usage:
+        """Totals so far. Read often: a closed connection counts only up to its last reading."""
+        sent = self._tcp.read([os.getpid()])
+        return Usage(time.process_time(), self._generator_seconds, sent.bytes, sent.packets)

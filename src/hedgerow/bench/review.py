@@ -11,13 +11,12 @@ import numpy as np
 
 from hedgerow import Commit, Store
 from hedgerow.bench.calls import WrongAnswer, expect, persist
+from hedgerow.bench.cycle import Rules
 from hedgerow.bench.data import seed_of
 from hedgerow.bench.oracle import Finding, Shard, Target, oracle_of
 from hedgerow.bench.plan import plan_of
 from hedgerow.bench.records import Account, Cycles, Outcome, Pinned, cycles_of
-from hedgerow.bench.rules import Rules
-from hedgerow.bench.scripts import MOST_ATTEMPTS
-from hedgerow.bench.settings import Settings
+from hedgerow.bench.settings import MOST_ATTEMPTS, Settings
 
 SHARD_ROWS = 4_000_000
 

@@ -16,8 +16,8 @@ import hedgerow
 from hedgerow.bench.ageing.run import age
 from hedgerow.bench.calls import WrongAnswer
 from hedgerow.bench.data import Ids
+from hedgerow.bench.figures import render
 from hedgerow.bench.pool import run_apart
-from hedgerow.bench.report import render
 from hedgerow.bench.run import load_only, run
 from hedgerow.bench.settings import LAB_TEAMS, BenchError, Mix, Settings
 from hedgerow.cli.failure import EXIT_FAILED

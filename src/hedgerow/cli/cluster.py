@@ -14,8 +14,8 @@ from hedgerow.api.release import VERSIONS
 from hedgerow.cli.failure import leave_ctrl_c_to_asyncio
 from hedgerow.cluster import local
 from hedgerow.cluster.map.changes import WeakerPromise, coded_from_the_start
-from hedgerow.cluster.map.first import first_map
-from hedgerow.cluster.map.promise import survives
+from hedgerow.cluster.map.cluster_file import first_map
+from hedgerow.cluster.map.record import survives
 from hedgerow.cluster.node import operator
 from hedgerow.cluster.node.supervisor import run_node
 from hedgerow.cluster.settings import config, setup
@@ -95,10 +95,10 @@ def restart(folder: Path, names: tuple[str, ...], timeout: float) -> None:
     a node does not come back, or takes over `--timeout` (300 s) to catch up. It refuses nodes of 0.8.0:
     upgrade those together.
     """
-    from hedgerow.cluster import restarts  # `hedgerow node` does without NumPy and Arrow.
+    from hedgerow.cluster import upgrades  # `hedgerow node` does without NumPy and Arrow.
 
     leave_ctrl_c_to_asyncio()
-    restarts.restart(folder, names, timeout, click.echo)
+    upgrades.restart(folder, names, timeout, click.echo)
 
 
 @cluster.command()

@@ -36,9 +36,9 @@ from hedgerow.cli.options import json_option, message_option, store_option
 from hedgerow.cli.output import echo_json
 from hedgerow.client.enrich import worker
 from hedgerow.client.enrich.order import Life, Order
-from hedgerow.client.reading import stale
+from hedgerow.client.reading import questions
 from hedgerow.cluster.node.children import dying_with_parent
-from hedgerow.util.giving_up import give_up_everything
+from hedgerow.util.threads import give_up_everything
 
 _DEATHS_PER_WORKER, _DEATHS_BESIDES = 5, 20
 """How many workers may die, with no sign in between that `fn` works, before the command gives up."""
@@ -144,7 +144,7 @@ def enrich(
         scope = "" if where is None else " where the filter passes"
         rest, end = "Nothing is missing", store.snapshot(trunk)
         columns = [key_column(producer, key) for key in keys]
-        outdated = max(stale.counts(store.session, end.id, columns).values(), default=0)
+        outdated = max(questions.stale_counts(store.session, end.id, columns).values(), default=0)
         if report.skipped:
             rest = f"{report.skipped:,} lack a key in --columns or changed during the run, and stay missing"
             rest += " or stale" * bool(outdated)

@@ -13,7 +13,7 @@ import click
 
 from hedgerow.cli.output import JSON_MODE, describe, echo_json, exact, safe
 from hedgerow.errors import Conflict, EnrichmentFailed, LeftBehind, Unavailable
-from hedgerow.util import giving_up
+from hedgerow.util import threads
 
 # ------------------------------------------------------------------------------------------------------------
 # The one place where an error becomes a message and an exit status.
@@ -99,12 +99,12 @@ def giving_up_on_ctrl_c() -> Iterator[None]:
     try:
         yield
     except Unavailable:
-        if giving_up.watch()():
+        if threads.watch()():
             raise KeyboardInterrupt from None
         raise
     finally:
         signal.signal(signal.SIGINT, signal.default_int_handler)
-        giving_up.begin_anew()  # A program that called the command may go on.
+        threads.begin_anew()  # A program that called the command may go on.
 
 
 def leave_ctrl_c_to_asyncio() -> None:
@@ -114,5 +114,5 @@ def leave_ctrl_c_to_asyncio() -> None:
 
 
 def _interrupt(*_: object) -> None:
-    giving_up.give_up_everything()
+    threads.give_up_everything()
     raise KeyboardInterrupt

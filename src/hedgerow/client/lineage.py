@@ -9,7 +9,7 @@ from hedgerow.api.limits import MAX_FACT_CHARACTERS
 from hedgerow.client.session import Session
 from hedgerow.format import facts
 from hedgerow.service.questions import GetLineage
-from hedgerow.util.stacks import on_a_large_stack
+from hedgerow.util.threads import on_a_large_stack
 
 _URL = re.compile(r"([A-Za-z][A-Za-z0-9+.-]*://)(.*)", re.S)
 _USER_INFO = re.compile(r"\A(?:[^/:]*:.*|[^/]*)@", re.S)

@@ -1,18 +1,25 @@
-"""A client's way to its store: it submits requests, and resubmits them until they are answered or time is up."""
+"""A client's way to its store: its credentials, its op ids, and resubmitting requests until they are answered."""
 
+import getpass
+import multiprocessing
 import os
 import random
+import socket
 import time
+from contextlib import suppress
 from dataclasses import InitVar, dataclass, field, replace
+from functools import cache
 from multiprocessing.reduction import ForkingPickler
-from typing import TYPE_CHECKING, Any, TypeVar, cast
+from pathlib import Path
+from typing import TYPE_CHECKING, Any, TypeAlias, TypeVar, cast
 
 import msgspec
 import pyarrow as pa
 
+from hedgerow.api.limits import MAX_MESSAGE_BYTES
 from hedgerow.api.outcomes import Failure
 from hedgerow.api.request import Request
-from hedgerow.client import keyring, op_ids, uploads
+from hedgerow.client import uploads
 from hedgerow.client.transport import Cut, Transport
 from hedgerow.errors import (
     Barred,
@@ -24,11 +31,11 @@ from hedgerow.errors import (
     Unreached,
     Unsettled,
 )
-from hedgerow.format.links import LINK
+from hedgerow.format.payloads import LINK
+from hedgerow.service.audio import PLAN
 from hedgerow.service.fingerprints import call_of
 from hedgerow.service.messages import BarTries, DeleteBranches, ImportRows, Operation
-from hedgerow.service.ranges import PLAN
-from hedgerow.util import giving_up
+from hedgerow.util import threads
 from hedgerow.util.names import public
 
 if TYPE_CHECKING:
@@ -36,6 +43,11 @@ if TYPE_CHECKING:
     from hedgerow.folder.embedded import Embedded
 
 T = TypeVar("T")
+
+
+# ------------------------------------------------------------------------------------------------------------
+# A client's way to its store: it submits requests, and resubmits them until they are answered or time is up.
+
 R = TypeVar("R", bound=Request[Any])
 SCHEME = "hedgerow://"
 
@@ -62,16 +74,16 @@ class Session:
     ca_file: str | None
     timeout: float
     handle: str = field(default="", repr=False)
-    """A name for the token, which is safe to pickle. `keyring` has the token itself."""
+    """A name for the token, which is safe to pickle. `recall_token` gives the token itself."""
     doubted: set[str] | None = field(default=None, repr=False, compare=False)
     """The op ids of tries that got no answer, and so may still land. The several calls of one import share this set."""
 
     def __post_init__(self, token: str | None) -> None:
         if token:
-            vars(self)["handle"] = keyring.remember(self.target, token, self.handle)
+            vars(self)["handle"] = remember_token(self.target, token, self.handle)
 
     def known_token(self) -> str | None:
-        return keyring.recall(self.target, self.handle)
+        return recall_token(self.target, self.handle)
 
     def __reduce__(self) -> tuple[Any, ...]:
         return _unpickled, (self.target, self.ca_file, self.timeout, self.handle)
@@ -99,7 +111,7 @@ class Session:
                 raise
             outcome = self._submit_alone(request, data, error)
         except HedgerowError as refusal:
-            if isinstance(given.op_id, op_ids.Drawn):
+            if isinstance(given.op_id, Drawn):
                 raise
             outcome = self._submit_alone(request, data, refusal)
         if isinstance(outcome, Failure):
@@ -158,7 +170,7 @@ class Session:
         """Send a request, again and again until it is answered or time is up. Unlike `exchange`, it fetches no
         payloads."""
         request = _checked(request)
-        is_given_up = giving_up.watch()
+        is_given_up = threads.watch()
         timeout = max(self.timeout, request.least_timeout)
         deadline, bars = (began := time.monotonic()) + timeout, 0
         pause, renewals, doubted = _FIRST_PAUSE_SECONDS, 0, set() if self.doubted is None else self.doubted
@@ -194,7 +206,7 @@ class Session:
             pause = min(pause * 2, _LONGEST_PAUSE_SECONDS)
 
     def _transport(self) -> Transport:
-        token = keyring.own_token(self.target, self.handle) if self.handle else None
+        token = own_token(self.target, self.handle) if self.handle else None
         key = os.getpid(), self.target, token, (ca_file := self._own_ca())
         transport = _transports.get(key) or _transports.setdefault(key, self._open(token, ca_file))
         if not self.is_remote:
@@ -202,7 +214,7 @@ class Session:
         return transport
 
     def _own_ca(self) -> str | None:
-        return keyring.own_ca(self.target, self.handle, self.ca_file)
+        return own_ca(self.target, self.handle, self.ca_file)
 
     def _open(self, token: str | None, ca_file: str | None) -> Transport:
         # Imported here, so that a worker does not load the engine.
@@ -231,7 +243,7 @@ def _checked(request: R) -> R:
 
 
 def _plain(value: object) -> str:
-    if isinstance(value, op_ids.Drawn):
+    if isinstance(value, Drawn):
         return str(value)
     raise TypeError(f"Encoding objects of type {type(value).__name__} is unsupported")
 
@@ -260,3 +272,102 @@ def _for_a_child(session: Session) -> tuple[Any, ...]:
 
 ForkingPickler.register(Session, _for_a_child)
 _transports: dict[tuple[int, str, str | None, str | None], Transport] = {}
+
+
+# ------------------------------------------------------------------------------------------------------------
+# Who asks for an operation, and under which op id.
+
+
+class Drawn(str):
+    """An op id that was made for one call, so no other has tried it. Answers and errors give it back as plain text."""
+
+
+def signed(op_id: str | None, message: str | None = None) -> dict[str, Any]:
+    """The fields that every operation has. A call without an op id gets one, so that its retries are safe."""
+    return {
+        "op_id": Drawn(os.urandom(16).hex()) if op_id is None else op_id,
+        "author": _author(),
+        "message": message or "",
+    }
+
+
+def check_message(message: object) -> None:
+    """For a caller that would do much work before a store could refuse it."""
+    room = MAX_MESSAGE_BYTES - len(_author().encode(errors="replace"))
+    with suppress(UnicodeEncodeError):
+        if message is None or (isinstance(message, str) and len(message.encode()) <= room):
+            return
+    raise InvalidInput(f"the message must be text of at most {room:,} bytes, not {message!r:.80}")
+
+
+@cache
+def _author() -> str:
+    try:
+        user = getpass.getuser()
+    except (KeyError, OSError):  # A container may run under a user id that has no name.
+        user = str(os.getuid())
+    return os.environ.get("HEDGEROW_AUTHOR") or f"{user}@{socket.gethostname()}"
+
+
+# ------------------------------------------------------------------------------------------------------------
+# The tokens and CA files that this program has connected with. A session or pickle has only a token's handle.
+
+_Ring: TypeAlias = dict[str, dict[str, str]]
+"""For each cluster's URL, the token of each handle, with the newest last."""
+_remembered: dict[tuple[str, str], str] = {}
+"""The same, by URL and handle. `multiprocessing` swaps a child's ring for the one that its `Process` was made with."""
+
+
+def remember_token(target: str, token: str, handle: str = "") -> str:
+    """The token's handle, which means nothing outside this program and its children. A parent may have chosen it."""
+    known = _ring().setdefault(target, {})
+    handle = handle or next((its for its, each in list(known.items()) if each == token), os.urandom(8).hex())
+    known[handle] = _remembered[target, handle] = token
+    return handle
+
+
+def recall_token(target: str, handle: str) -> str | None:
+    return _remembered.get((target, handle)) or _ring().get(target, {}).get(handle)
+
+
+def own_token(target: str, handle: str) -> str:
+    """The handle's token if this program knows it, and else ours, as for a pickle of another program."""
+    if (
+        token := recall_token(target, handle)
+        or [os.environ.get("HEDGEROW_TOKEN"), *_ring().get(target, {}).values()][-1]
+    ):
+        return token
+    raise Unauthorized(
+        f"a pickle holds no token: set HEDGEROW_TOKEN, or first call hedgerow.connect({target!r}, token=...)"
+    )
+
+
+def anchored(ca_file: str) -> str:
+    """An absolute path, in which `/./` marks where a relative one began."""
+    path = Path(ca_file)
+    return str(path) if path.is_absolute() else os.path.join(os.getcwd(), ".", path)
+
+
+def remember_ca(target: str, ca_file: str) -> None:
+    _inherited().setdefault("hedgerow_ca_files", {})[target] = ca_file
+
+
+def own_ca(target: str, handle: str, ca_file: str | None) -> str | None:
+    """A pickle of another program names its maker's file. If there is none such here, ours serves."""
+    if not ca_file or not handle or recall_token(target, handle) or os.path.exists(ca_file):
+        return ca_file
+    ours: dict[str, str] = _inherited().setdefault("hedgerow_ca_files", {})
+    if target not in ours and os.path.isfile(relative := ca_file.partition("/./")[2]):
+        remember_ca(target, anchored(relative))
+    return ours.get(target) or os.environ.get("HEDGEROW_CA") or ca_file
+
+
+def _ring() -> _Ring:
+    ring: _Ring = _inherited().setdefault("hedgerow_tokens", {})
+    return ring
+
+
+def _inherited() -> dict[str, Any]:
+    """Kept beside the process's `authkey`, which children inherit under every start method, and no pickle holds."""
+    config: dict[str, Any] = vars(multiprocessing.current_process())["_config"]
+    return config

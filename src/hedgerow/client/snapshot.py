@@ -15,8 +15,8 @@ from hedgerow import values
 from hedgerow.api import limits
 from hedgerow.api.limits import is_key_column, key_column
 from hedgerow.client import lineage
-from hedgerow.client.reading import display, failing, filters, players, scans, stale
-from hedgerow.client.reading.shuffle import buffers, default_buffer_rows
+from hedgerow.client.reading import filters, notebook, questions, scans, streams
+from hedgerow.client.reading.scans import buffers, default_buffer_rows
 from hedgerow.client.reading.streams import Source
 from hedgerow.client.session import Session
 from hedgerow.client.tables import id_table
@@ -107,9 +107,9 @@ class Snapshot:
                 found = scans.filtered(source, schema, passed.groups(rows[start:]))
             else:
                 found = source.between(rows.start + start, rows.stop, names)
-            return failing.counted(found, len(rows[start:]))
+            return streams.counted(found, len(rows[start:]))
 
-        return failing.reader(schema, batches())
+        return streams.reader(schema, batches())
 
     def get(self, ids: Any, columns: Sequence[str] | None = None) -> pa.Table:
         """The rows of these ids, in the order asked."""
@@ -184,20 +184,20 @@ class Snapshot:
             parts = (asked.slice(start, step) for start in range(0, max(len(asked), 1), step))
             return pa.concat_tables(self.session.fetch(request, part) for part in parts).to_reader()
         count = self.count() - self.count(_checked_column(producer, key))
-        return failing.reader(
-            self._select(["id"]), failing.counted(self._source.missing(producer, key, count), count)
+        return streams.reader(
+            self._select(["id"]), streams.counted(self._source.missing(producer, key, count), count)
         )
 
     def stale(self, producer: str, key: str) -> pa.RecordBatchReader:
         """The ids whose value of a key `enrich` computed from inputs that have changed since."""
         _checked_column(producer, key)
-        pages = stale.pages(self.session, self.id, producer, [key], with_ids=True)
+        pages = questions.stale_pages(self.session, self.id, producer, [key], with_ids=True)
         batches = (batch for _, rows in pages for batch in rows.select(["id"]).to_batches() if len(batch))
-        return failing.reader(self._select(["id"]), batches)
+        return streams.reader(self._select(["id"]), batches)
 
     def stale_counts(self) -> dict[str, int]:
         """How many stale values there are of each "producer/key" that has any."""
-        return stale.counts(self.session, self.id, self.keys())
+        return questions.stale_counts(self.session, self.id, self.keys())
 
     def lineage(self) -> dict[str, Any]:
         """How it was made, undone work included: its `imports`, `producers` and `filters`, and `is_complete`.
@@ -223,12 +223,12 @@ class Snapshot:
         return True
 
     def _repr_html_(self) -> str:
-        narrow = [each.name for each in islice(self.schema, display.MOST_COLUMNS) if are_narrow([each])]
-        first = self.head(display.FIRST_ROWS, narrow)
+        narrow = [each.name for each in islice(self.schema, notebook.MOST_COLUMNS) if are_narrow([each])]
+        first = self.head(notebook.FIRST_ROWS, narrow)
         clips = []
         if "payload" in self._names and len(first):
-            clips = players.as_html(self._source, self.schema, self.head(len(first), ["id"]))
-        return display.as_html(self.id, self.count(), self.schema, self.keys(), first, clips)
+            clips = notebook.players_as_html(self._source, self.schema, self.head(len(first), ["id"]))
+        return notebook.as_html(self.id, self.count(), self.schema, self.keys(), first, clips)
 
     def __arrow_c_schema__(self) -> Any:
         return self.schema.__arrow_c_schema__()

@@ -17,11 +17,10 @@ from hedgerow.api.differences import MergePolicy, Origin
 from hedgerow.api.outcomes import Checked, Collected, Commit, Copied, Failure, RefInfo, RefKind, RefOutcome
 from hedgerow.api.report import EnrichmentReport
 from hedgerow.api.request import Request
-from hedgerow.client import keyring, lineage
-from hedgerow.client.op_ids import signed
+from hedgerow.client import lineage, session
 from hedgerow.client.reading import changes
 from hedgerow.client.reading import history as logs
-from hedgerow.client.session import SCHEME, Session
+from hedgerow.client.session import SCHEME, Session, signed
 from hedgerow.client.snapshot import Snapshot
 from hedgerow.client.tables import as_table, id_table, in_order
 from hedgerow.enrich.protocol import ListRuns, RunInfo
@@ -105,7 +104,7 @@ def _session(
             raise InvalidInput("the token is empty")
         token, ca_file = token or os.environ.get("HEDGEROW_TOKEN"), ca_file or os.environ.get("HEDGEROW_CA")
         if ca_file:
-            keyring.remember_ca(target, ca_file := keyring.anchored(_path("ca_file", ca_file)))
+            session.remember_ca(target, ca_file := session.anchored(_path("ca_file", ca_file)))
         return Session(target, token, ca_file or None, timeout)
     if not target or "://" in target:
         raise InvalidInput(f"a store is a folder or a URL that starts with {SCHEME}, not {target!r}")

@@ -15,9 +15,9 @@ from hedgerow import values
 from hedgerow.api import limits
 from hedgerow.errors import InvalidInput, OpIdReused, Unavailable
 from hedgerow.format import keyed_rows, payloads
-from hedgerow.format.links import LINK
+from hedgerow.format.payloads import LINK
+from hedgerow.service.audio import HoldUpload, ImportKeyed, Lacking, PutPart, lent
 from hedgerow.service.messages import ImportRows
-from hedgerow.service.uploads import HoldUpload, ImportKeyed, Lacking, PutPart, lent
 from hedgerow.util.threads import Pool
 
 PARTS_AT_ONCE = 4

@@ -16,13 +16,13 @@ from typing import Any, TypeVar, cast
 
 import aiohttp
 
-from hedgerow.cluster.map.entries import entry_ids
+from hedgerow.cluster.map.cluster_file import entry_ids
 from hedgerow.cluster.map.record import Map
 from hedgerow.cluster.node.folder import marked_id, set_aside
 from hedgerow.cluster.node.map_copies import saved_map
 from hedgerow.cluster.node.operator import connected
 from hedgerow.cluster.node.protocol import RESTART, Status, Supervisors
-from hedgerow.cluster.settings import config, ports, seeds, setup
+from hedgerow.cluster.settings import config, setup
 from hedgerow.cluster.settings.config import Cluster, Node
 from hedgerow.cluster.settings.secrets import Secrets, write_private
 from hedgerow.errors import InvalidInput, NotFound, Unavailable, WrongStore
@@ -53,9 +53,9 @@ def up(
     """
     folder = Path(folder).resolve()
     if host is not None:
-        ports.require_own_host(host)
+        setup.require_own_host(host)
     folder.mkdir(parents=True, exist_ok=True)
-    with ports.locked(folder):
+    with setup.locked(folder):
         if not (folder / setup.CLUSTER_FILE).exists():
             _create(folder, 3 if nodes is None else nodes, cores, zones, host)
     local = Local(folder)
@@ -105,7 +105,7 @@ def start(folder: Path | str, name: str) -> str | None:
 
 def down(folder: Path | str) -> None:
     local = Local(Path(folder).resolve())
-    with ports.locked(local.folder):
+    with setup.locked(local.folder):
         local.stop(local.pids())
 
 
@@ -122,7 +122,7 @@ def _create(folder: Path, count: int, cores: int | None, zones: int | None, host
         raise InvalidInput("a cluster needs at least one node")
     nodes: list[setup.Settings] = [
         {"name": f"node{number}", "host": host or "127.0.0.1", "port": port, "data": f"node{number}"}
-        for number, port in enumerate(ports.reserve(folder, count), start=1)
+        for number, port in enumerate(setup.reserve(folder, count), start=1)
     ]
     share = max(1, config.available_cores() // count)
     setup.create(folder, {"cores": share if cores is None else cores}, nodes, zones)
@@ -209,7 +209,7 @@ class Local:
 
     def follow(self, map: Map) -> None:
         """List the map's machines in the cluster file and in `cluster.json`, and stop those that have left."""
-        with ports.locked(self.folder):
+        with setup.locked(self.folder):
             self.cluster, own_host = config.load(self.file), self.runs_here() and self.host()
             ids = entry_ids(self.cluster.nodes, map)
             wanted: dict[str, setup.Settings] = {
@@ -227,7 +227,7 @@ class Local:
                         wanted[ids[it.id]] = {
                             key: cast(str | int, value) for key, value in entry.items() if value
                         }
-            seeds.rewrite(self.file, wanted)
+            setup.rewrite(self.file, wanted)
             self.cluster = config.load(self.file)
             if self.runs_here():
                 names, pids = {node.name for node in self.cluster.nodes}, self.pids()
@@ -235,8 +235,8 @@ class Local:
                 self._write_description(pids)
 
     def unlist(self, ids: set[str]) -> None:
-        with ports.locked(self.folder):
-            seeds.rewrite(self.file, {it.id: {} for it in config.load(self.file).nodes if it.id not in ids})
+        with setup.locked(self.folder):
+            setup.rewrite(self.file, {it.id: {} for it in config.load(self.file).nodes if it.id not in ids})
             self._write_description(self.pids())
 
     def start_new(self, nodes: list[Node], say: Callable[[str], None]) -> None:
@@ -284,7 +284,7 @@ class Local:
                 time.sleep(_POLL_S)
 
     def move_to(self, host: str) -> None:
-        with ports.locked(self.folder):
+        with setup.locked(self.folder):
             if self.cluster.tls and {node.host for node in self.cluster.nodes} == {host}:
                 return
             if any(self.is_running(*node) for node in self.pids().items()):
@@ -346,7 +346,7 @@ class Local:
 
     def stop_if_moved(self) -> None:
         """Nodes that were started before the folder was renamed can store nothing."""
-        with ports.locked(self.folder):
+        with setup.locked(self.folder):
             self.stop(
                 {
                     name: pid
@@ -364,7 +364,7 @@ class Local:
 
     def _spawn(self, nodes: list[Node]) -> None:
         """Start those of `nodes` that are not running, unless this call has already started them once."""
-        with ports.locked(self.folder):
+        with setup.locked(self.folder):
             pids = self.pids()
             stopped = [
                 node

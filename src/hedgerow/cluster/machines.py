@@ -19,17 +19,16 @@ from hedgerow.cluster.journal import JournalRefs
 from hedgerow.cluster.local import Local
 from hedgerow.cluster.map import changes
 from hedgerow.cluster.map.live import LiveMap
-from hedgerow.cluster.map.promise import survives
-from hedgerow.cluster.map.record import Loss, Machine, Map
+from hedgerow.cluster.map.record import Loss, Machine, Map, survives
 from hedgerow.cluster.map.safety import Condition, objection
 from hedgerow.cluster.node.operator import connected
 from hedgerow.cluster.node.status import Survey
-from hedgerow.cluster.replicas.repair import roll_call
-from hedgerow.cluster.replicas.repair.rooms import disk_of
-from hedgerow.cluster.settings import config, ports
+from hedgerow.cluster.replicas.repair import placing
+from hedgerow.cluster.replicas.repair.placing import disk_of
+from hedgerow.cluster.settings import config, setup
 from hedgerow.cluster.settings.secrets import Secrets, write_private
 from hedgerow.errors import InvalidInput, NotFound, Unavailable
-from hedgerow.storage import byte_locks
+from hedgerow.storage import locks
 from hedgerow.util.tasks import retry
 
 _POLL_SECONDS = 0.5
@@ -126,7 +125,7 @@ class Machines:
     async def _counted_loss(self) -> tuple[Map, int, Loss]:
         """A count holds for one version of the map. After any change there is none until a mover has counted again."""
         deadline = monotonic() + _COUNT_SECONDS
-        while len((map := await self._live.fresh()).layouts) > 1 and roll_call.is_due(map):
+        while len((map := await self._live.fresh()).layouts) > 1 and placing.is_due(map):
             count, loss = await self._survey.stranded(map)
             if count:
                 return map, count, loss
@@ -184,7 +183,7 @@ class Machines:
             )
         names, host = self._unused_names(), self._local.host()
         return self._zoned(
-            [_new(next(names), host, port) for port in ports.reserve(self._local.folder, count)], zone
+            [_new(next(names), host, port) for port in setup.reserve(self._local.folder, count)], zone
         )
 
     def _unused_names(self) -> Iterator[str]:
@@ -219,14 +218,14 @@ class Machines:
     @contextmanager
     def _alone(self, command: str) -> Iterator[None]:
         """A second run would take the first one's machines for its own, and report them as added."""
-        descriptor, own = os.open(self._local.folder, os.O_RDONLY), byte_locks.Range(crc32(command.encode()))
+        descriptor, own = os.open(self._local.folder, os.O_RDONLY), locks.Range(crc32(command.encode()))
         try:
-            with ports.locked(self._local.folder):
-                if byte_locks.held(descriptor, own):
+            with setup.locked(self._local.folder):
+                if locks.held_lock(descriptor, own):
                     raise InvalidInput(
                         "the same command is still running. To add more nodes, wait until it ends"
                     )
-                byte_locks.try_lock(descriptor, own, shared=True)
+                locks.try_lock(descriptor, own, shared=True)
             yield
         finally:
             os.close(descriptor)
@@ -239,7 +238,7 @@ class Machines:
         path = self._local.folder / _UNFINISHED
 
         def note(machines: Callable[[], list[Machine]] | None) -> list[Machine]:
-            with ports.locked(path.parent):
+            with setup.locked(path.parent):
                 text = path.read_bytes() if path.exists() else b"{}"
                 noted = msgspec.json.decode(text, type=dict[str, list[Machine]])
                 found = noted.pop(command, [])

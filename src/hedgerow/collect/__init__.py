@@ -1,8 +1,8 @@
 """The garbage collector. docs/internals/collector.md gives the argument for its safety.
 
 `routine` runs a round every half minute: it closes `epochs`, has `sweep` free what they never published, and moves
-old keys to the `archive`, the log to objects (`logparts`, `shelving`) and idle refs to tables (`parking`). `full` frees
-what no ref reaches, which the `tally` of links tells it, and ends with `tidying`. `check` verifies what they do reach.
+old keys to the `archive`, the log to objects (`logparts`) and idle refs to tables (`parking`). `full` frees
+what no ref reaches, which the `tally` of links tells it. `check` verifies what they do reach.
 
 Why nothing that is needed is deleted. Every deletion rests on a fact that can never change again, so collectors may
 overlap, pause or crash.

@@ -12,7 +12,7 @@ import pyarrow as pa
 from hedgerow.collect import epochs, keys
 from hedgerow.collect.sweep import Swept
 from hedgerow.engine.core import Engine
-from hedgerow.engine.graph.packs import Packs
+from hedgerow.engine.graph.commits import Packs
 from hedgerow.errors import Unavailable
 from hedgerow.format import records, segment
 from hedgerow.format.claims import claim_ids
@@ -42,10 +42,12 @@ class Archived(msgspec.Struct, frozen=True, array_like=True):
 
 
 async def move_packs(engine: Engine, before: int) -> None:
-    """Make objects of the packs of earlier epochs that still ride in the refs. On a full disk they ride on."""
+    """Make objects of the packs of earlier epochs that are still inline in the refs. On a full disk they stay
+    inline.
+    """
     packs = Packs(engine.refs, engine.objects)
     with suppress(Unavailable):
-        await packs.move(await packs.riding(range(before)))
+        await packs.move(await packs.inline(range(before)))
 
 
 class Archiver:

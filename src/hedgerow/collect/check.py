@@ -18,25 +18,12 @@ from typing import NamedTuple
 from msgspec.structs import replace
 
 from hedgerow.api.outcomes import Checked, Finding
-from hedgerow.collect import (
-    compaction,
-    deletion,
-    epochs,
-    keys,
-    logparts,
-    lost_parts,
-    mark,
-    progress,
-    sparing,
-    untidy,
-)
-from hedgerow.collect.counts import Counts, Miscounted
-from hedgerow.collect.inspection import Inspector, InspectPacks, SoundPack
-from hedgerow.collect.links import gone
+from hedgerow.collect import compaction, deletion, epochs, inspection, keys, logparts, losses, mark, sparing
+from hedgerow.collect.inspection import Inspector, InspectPacks, Progress, SoundPack, Unrecorded
+from hedgerow.collect.mark import gone
 from hedgerow.collect.names import Names
-from hedgerow.collect.progress import Progress
 from hedgerow.collect.sweep import Swept
-from hedgerow.collect.unrecorded import Unrecorded
+from hedgerow.collect.tally import Counts, Miscounted
 from hedgerow.engine import identity
 from hedgerow.engine.cells import index_check
 from hedgerow.engine.core import Engine
@@ -80,7 +67,7 @@ class _Step(NamedTuple):
     epochs: range
     held: dict[int, set[str]]
     """What the commits need, by epoch. A part may be of a later one."""
-    riding: set[str]
+    inline: set[str]
     segments: dict[int, Segment]
     left: Progress
     """With the links into earlier epochs."""
@@ -93,7 +80,7 @@ class _Verified(NamedTuple):
     upkeep: set[str]
     """As it was known before the objects were verified."""
     found: dict[str, Copies]
-    """Of those that are held, and do not ride."""
+    """Of those that are held, and are not inline."""
     listed: list[str]
     unreached: dict[str, Copies]
 
@@ -162,14 +149,14 @@ class _Check:
         await self._conclude()
         if not (report.kept or counts.is_new):
             with suppress(Unauthorized, Unavailable):
-                await untidy.note(engine.refs, [*self._orphans, *map(epoch_of, self._remains)])
+                await deletion.note_untidy(engine.refs, [*self._orphans, *map(epoch_of, self._remains)])
         if self._remains and self._is_complete and not (report.kept or self._lost):
             with suppress(Unauthorized, Unavailable):
                 await self._call_for_a_collection(are_counts_lost)
         if self._lost:
             with suppress(Unauthorized, Unavailable):
                 await compaction.drop_objects(engine, self._lost.__contains__)
-        await progress.save(engine.refs, None)
+        await inspection.save_progress(engine.refs, None)
         return report
 
     async def unrecorded(self) -> Unrecorded:
@@ -187,7 +174,7 @@ class _Check:
         past = set[str]()
         if self._gone and self._is_complete:
             with suppress(Unavailable):
-                past = await lost_parts.Past(self._engine, self._gone).names()
+                past = await losses.Past(self._engine, self._gone).names()
         is_whole = self._is_complete and not self._report.resumed
         found: dict[str, Verdict] = dict.fromkeys(noted if is_whole else (), "not lost")
         for name in sorted(self._lost, key=lambda it: (it not in noted, it in past, it))[
@@ -207,7 +194,7 @@ class _Check:
                     reading = spawn(self._read_step(first))
                 await self._verify_step(step, stored)
                 is_further = 0 < first < (self._earlier.first or self._closed)
-                if is_further and time.monotonic() - saved_at >= progress.SAVE_SECONDS:
+                if is_further and time.monotonic() - saved_at >= inspection.SAVE_SECONDS:
                     await self._save(step.left)
                     saved_at = time.monotonic()
         finally:
@@ -231,7 +218,7 @@ class _Check:
                 found = {name: known[name] for name in names.intersection(known)}
                 return found | await verify_copies(objects, sorted(names.difference(known)))
 
-            found = await verify(held - step.riding)
+            found = await verify(held - step.inline)
             listed = await objects.names(epoch) if epoch in due else []
             unreached = set(listed) - held if isinstance(objects, Mending) else set()
             return _Verified(held, upkeep, found, listed, await verify(unreached))
@@ -275,7 +262,7 @@ class _Check:
 
     async def _resume(self) -> None:
         """What has been collected since is passed over."""
-        self._earlier = earlier = await progress.load(self._engine.refs)
+        self._earlier = earlier = await inspection.load_progress(self._engine.refs)
         report = self._report
         report.objects, report.short_of_copies, report.orphaned = earlier.counts
         report.resumed, self._done, self._orphans = report.objects, earlier.counts, dict(earlier.orphans)
@@ -290,8 +277,10 @@ class _Check:
         if self._is_complete and not (
             self._report.findings or self._unrecorded.op_ids or self._index_failure
         ):
-            left = replace(left, counts=self._done, saved=time.time(), orphans=progress.oldest(self._orphans))
-            await progress.save(self._engine.refs, left)
+            left = replace(
+                left, counts=self._done, saved=time.time(), orphans=inspection.oldest_progress(self._orphans)
+            )
+            await inspection.save_progress(self._engine.refs, left)
 
     async def _follow(self, what: str, follow: Callable[[], Awaitable[None]]) -> None:
         try:
@@ -342,10 +331,10 @@ class _Check:
     def _inspection(self, packs: list[str]) -> InspectPacks:
         return InspectPacks(self._engine.store.name, packs, self._tests_index, list(self._rebuilt))
 
-    async def _riding(self) -> set[str]:
+    async def _inline(self) -> set[str]:
         """Any other pack that has been read is an object by now."""
         epochs = range(min(self._packs, default=0), max(self._packs, default=0) + 1)
-        return set(await self._engine.commits.packs.riding(epochs)) - self._unread.keys()
+        return set(await self._engine.commits.packs.inline(epochs)) - self._unread.keys()
 
     async def _find_heads(self) -> None:
         self._heads.update(await mark.heads(self._engine))
@@ -371,7 +360,7 @@ class _Check:
         op_ids = {it: commit.op_id for it, commit in commits.items()}
         looking = spawn(self._follow("the op records", partial(self._unrecorded.look_for, op_ids)))
         await finish([looking, spawn(self._follow("the log", partial(self._find_segments, commits)))])
-        riding, segments = await self._riding(), dict[int, Segment]()
+        inline, segments = await self._inline(), dict[int, Segment]()
         held, self._packs = self._packs, defaultdict(set)
         for epoch in [epoch for epoch in self._segments if epoch >= first]:
             segments |= (own := self._segments.pop(epoch))
@@ -380,7 +369,7 @@ class _Check:
         entries = (each for own in self._segments.values() for each in own.items())
         numbers = sorted(number for number, it in entries if it.producer != records.ARCHIVE_PRODUCER)
         return _Step(
-            range(first, stop), held, riding, segments, Progress(first, self._closed, [], packs, numbers)
+            range(first, stop), held, inline, segments, Progress(first, self._closed, [], packs, numbers)
         )
 
     async def _walk(self, stop: int) -> tuple[int, dict[Pointer, Outline]]:
@@ -471,7 +460,7 @@ class _Check:
         )  # Last, since objects move here.
 
     async def _judge_held(self, epoch: int, verified: _Verified) -> None:
-        """The packs that ride in the refs were hashed when they were read."""
+        """The packs that are inline in the refs were hashed when they were read."""
         found, upkeep = verified.found, verified.upkeep
         self._report.objects += len(verified.held) - len(found)
         if self._is_complete and any(not found[name].is_readable for name in upkeep.intersection(found)):

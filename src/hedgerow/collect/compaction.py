@@ -18,13 +18,13 @@ from hedgerow.engine.core import Engine
 from hedgerow.engine.data.rowset import Runs
 from hedgerow.engine.data.segments import Segments
 from hedgerow.errors import Unavailable
-from hedgerow.format import compacted, records, segment
+from hedgerow.format import bundle, records, segment
+from hedgerow.format.bundle import MEMBER, Copies, Copy
 from hedgerow.format.claims import POSITION_BITS
-from hedgerow.format.compacted import MEMBER, Copies, Copy
 from hedgerow.format.records import decode, encode
 from hedgerow.format.segment import Segment, decode_type
+from hedgerow.storage.gathering import Prefetched
 from hedgerow.storage.objects import Lost, Objects
-from hedgerow.storage.prefetched import Prefetched
 from hedgerow.storage.reserve import Filling
 
 LEAST_MEMBERS = 64
@@ -48,8 +48,8 @@ async def compact(engine: Engine) -> None:
 
 async def drop_rows(engine: Engine, numbers: Collection[int]) -> None:
     """Drop the copies that have any of these segments. A full collection calls it before it erases them."""
-    stretches, doomed = {number // compacted.STRETCH for number in numbers}, set[str]()
-    wanted = sorted(set(map(compacted.key_of, stretches)))
+    stretches, doomed = {number // bundle.STRETCH for number in numbers}, set[str]()
+    wanted = sorted(set(map(bundle.compacted_key, stretches)))
     for key in wanted:
         for copy in (await keys.load(engine.refs, key, Copies()))[0].copies:
             if copy.stretch in stretches and await _may_have(engine, copy, numbers):
@@ -58,12 +58,12 @@ async def drop_rows(engine: Engine, numbers: Collection[int]) -> None:
 
 
 async def drop_objects(engine: Engine, is_lost: Callable[[str], bool]) -> None:
-    found = await keys.suffixes(engine.refs, compacted.PREFIX)
-    await _drop(engine, [compacted.PREFIX + rest for rest in found], is_lost)
+    found = await keys.suffixes(engine.refs, bundle.PREFIX)
+    await _drop(engine, [bundle.PREFIX + rest for rest in found], is_lost)
 
 
 async def objects(engine: Engine) -> list[str]:
-    found = await keys.suffixes(engine.refs, compacted.PREFIX)
+    found = await keys.suffixes(engine.refs, bundle.PREFIX)
     return [name for entry in found.values() for name in decode(entry.value, type=Copies).objects]
 
 
@@ -82,7 +82,7 @@ async def _drop(engine: Engine, among: Iterable[str], is_doomed: Callable[[str],
             listed, _ = await keys.load(engine.refs, key, Copies())
             if not (stretches := {it.stretch for it in listed.copies if is_doomed(it.segment.object)}):
                 break
-            changes = _replacing(key, listed, stretches, [], min(upto, min(stretches) * compacted.STRETCH))
+            changes = _replacing(key, listed, stretches, [], min(upto, min(stretches) * bundle.STRETCH))
             await engine.refs.commit({keys.COMPACTED: revision}, changes)
 
 
@@ -101,16 +101,16 @@ async def _compact_next(engine: Engine) -> bool:
     cursor, running, report = await refs.get(keys.COMPACTED, keys.FULL, keys.FULL_REPORT)
     guards = {keys.FULL: 0, keys.FULL_REPORT: report.revision if report else 0}
     guards[keys.COMPACTED], done = (cursor.revision, decode(cursor.value, type=int)) if cursor else (0, 0)
-    stretch, swept = done // compacted.STRETCH, (await keys.load(refs, keys.SWEPT, Swept()))[0].log
-    first, end = stretch * compacted.STRETCH, (stretch + 1) * compacted.STRETCH
+    stretch, swept = done // bundle.STRETCH, (await keys.load(refs, keys.SWEPT, Swept()))[0].log
+    first, end = stretch * bundle.STRETCH, (stretch + 1) * bundle.STRETCH
     if running or swept < min(end, done + LEAST_NEW):
         return False
-    listed, _ = await keys.load(refs, key := compacted.key_of(stretch), Copies())
+    listed, _ = await keys.load(refs, key := bundle.compacted_key(stretch), Copies())
     if (upto := max((it.upto for it in listed.copies if it.stretch == stretch), default=0)) > done:
         await keys.swap(refs, guards, {keys.COMPACTED: encode(upto)})
         return True
     entries = logparts.entries(engine, max(first, 1), (upto := min(end, swept)) - 1)
-    small = {number: it async for number, it in entries if it and compacted.is_small(it)}
+    small = {number: it async for number, it in entries if it and bundle.is_small(it)}
     if len(small) < LEAST_MEMBERS or max(small) < done:
         await keys.swap(refs, guards, {keys.COMPACTED: encode(upto)})
         return True
@@ -145,7 +145,7 @@ async def _copy(engine: Engine, epoch: int, small: dict[int, Segment], upto: int
                 runs, int(sizes.sum()), {name: decode_type(it) for name, it in family}
             )
             members = {number: small[number] for number in part}
-            copy, data = await asyncio.to_thread(compacted.encode, epoch, members, upto, columns)
+            copy, data = await asyncio.to_thread(bundle.encode_compacted, epoch, members, upto, columns)
             await engine.objects.put(copy.segment.object, data)
             copies.append(copy)
     return copies

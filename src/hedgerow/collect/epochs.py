@@ -1,18 +1,23 @@
-"""Opening and closing epochs. Once an epoch is closed, nothing more of it can ever be published."""
+"""Opening and closing epochs, and the ledger of what each one published."""
 
-from collections.abc import Callable, Mapping
+from collections.abc import AsyncIterator, Callable, Mapping, Sequence
 
 from hedgerow.collect import keys
 from hedgerow.engine.coordination.lease import has_lapsed
 from hedgerow.engine.core import Engine
 from hedgerow.engine.data.segment_log import Fence
-from hedgerow.engine.landing.notices import RESERVED, Notice
+from hedgerow.engine.landing.reservation import RESERVED, Notice
 from hedgerow.errors import Unavailable
 from hedgerow.format import records
+from hedgerow.format.published import Ledger as Ledger
+from hedgerow.format.published import ledger_key
 from hedgerow.format.records import Epoch, SortedTable, decode, encode
 from hedgerow.storage.objects import Bytes, object_name
 from hedgerow.storage.refs import Refs
 from hedgerow.util.tasks import map_limited
+
+# ------------------------------------------------------------------------------------------------------------
+# Opening and closing epochs. Once an epoch is closed, nothing more of it can ever be published.
 
 
 async def current(refs: Refs) -> Fence:
@@ -83,3 +88,44 @@ async def store_object(engine: Engine, data: Bytes) -> tuple[str, dict[str, int]
     name = object_name(fence.epoch, data)
     await engine.objects.put(name, data)
     return name, fence.guard(), {keys.PUBLISHED + name: b""}
+
+
+# ------------------------------------------------------------------------------------------------------------
+# Ledgers: for each swept epoch, the objects that were published in it. Anything else there is garbage for ever.
+
+_INLINE_BYTES = 64 << 10
+_MOST_INLINE_BYTES = 2 << 20
+"""While there is no room for an object, since nothing is freed until the ledger is recorded."""
+_LEDGERS_AT_ONCE = 64
+
+
+async def prepare_ledger(engine: Engine, ledger: Ledger) -> tuple[dict[str, int], dict[str, bytes | None]]:
+    """The guards and changes that record a ledger. A large one goes to an object, which the record names."""
+    data = encode(ledger)
+    if len(data) > _INLINE_BYTES:
+        try:
+            name, guards, changes = await store_object(engine, data)
+            return guards, changes | {ledger_key(ledger.epoch): encode(name)}
+        except Unavailable:
+            if len(data) > _MOST_INLINE_BYTES:
+                raise
+    return {}, {ledger_key(ledger.epoch): data}
+
+
+async def locate_ledgers(engine: Engine, swept: Sequence[int]) -> AsyncIterator[Ledger | str]:
+    """The ledgers of swept epochs, or the names of the objects that hold them."""
+    for start in range(0, len(swept), _LEDGERS_AT_ONCE):
+        names = list(map(ledger_key, swept[start : start + _LEDGERS_AT_ONCE]))
+        for name, stored in zip(names, await engine.read_settled(names), strict=True):
+            if stored is None:
+                raise Unavailable(f"the record {name} is missing")
+            yield decode(stored, type=Ledger | str)
+
+
+async def read_ledgers(engine: Engine, swept: Sequence[int]) -> AsyncIterator[Ledger]:
+    async for located in locate_ledgers(engine, swept):
+        yield await load_ledger(engine, located)
+
+
+async def load_ledger(engine: Engine, located: Ledger | str) -> Ledger:
+    return decode(await engine.objects.get(located), type=Ledger) if isinstance(located, str) else located

@@ -8,30 +8,20 @@ still be named. Any part can be named by the hash of a payload, so parts go the 
 import asyncio
 import logging
 import math
+import random
 from contextlib import suppress
+from dataclasses import replace
 from datetime import datetime
+from typing import Any
 
 from hedgerow.api.outcomes import Collected
-from hedgerow.collect import (
-    compaction,
-    deletion,
-    epochs,
-    holds,
-    keys,
-    mark,
-    parts,
-    replaced,
-    sparing,
-    untidy,
-    usage,
-)
+from hedgerow.collect import compaction, deletion, epochs, keys, logparts, mark, retention, sparing
 from hedgerow.collect.archive import move_packs
-from hedgerow.collect.counts import Counts, Miscounted
-from hedgerow.collect.links import gone
-from hedgerow.collect.retries import with_retries
+from hedgerow.collect.epochs import Ledger
+from hedgerow.collect.mark import gone
+from hedgerow.collect.names import Names
 from hedgerow.collect.sweep import Swept, delete_retired, sweep
-from hedgerow.collect.tally import Garbage, Tally
-from hedgerow.collect.tidying import Tidier
+from hedgerow.collect.tally import Counts, Garbage, Miscounted, Tally
 from hedgerow.collect.tracing import Tracer
 from hedgerow.engine.coordination.lease import Lease, has_lapsed
 from hedgerow.engine.core import Engine
@@ -41,11 +31,12 @@ from hedgerow.format import records
 from hedgerow.format.published import read_op
 from hedgerow.format.records import decode, encode
 from hedgerow.storage.copies import misses
-from hedgerow.storage.objects import epoch_of
+from hedgerow.storage.objects import Lost, epoch_of
 from hedgerow.storage.refs import BULK_KEYS, Entry, prefix_end
 from hedgerow.storage.reserve import using_reserve
-from hedgerow.util.tasks import abandon, map_limited, spawn
+from hedgerow.util.tasks import abandon, map_limited, retry, spawn
 
+logger = logging.getLogger(__name__)
 DUE_BRANCHES = 1000
 DUE_SECONDS = 86400
 """A full collection starts by itself once this many branches were deleted by force, or one was this long ago."""
@@ -60,8 +51,6 @@ _REST_RATIO = 20
 _USUAL_PACKS_A_BRANCH = 10
 _GRACE_SECONDS = 0.5
 _GLANCE_SECONDS = 0.02
-
-logger = logging.getLogger(__name__)
 
 
 async def collect_if_due(engine: Engine) -> None:
@@ -173,7 +162,7 @@ class _Collection:
 
     async def _collect(self, counts: Counts) -> Collected:
         began = asyncio.get_running_loop().time()
-        await holds.release_lapsed(self._refs)
+        await retention.release_lapsed_holds(self._refs)
         await keys.swap(self._refs, self._guard, {keys.WITHHELD: None})
         last, _ = await keys.load(self._refs, keys.FULL_REPORT, Collected())
         missed, start = misses(self._objects), await epochs.open_next(self._refs)
@@ -206,11 +195,11 @@ class _Collection:
         await self._decide(garbage)
         await sparing.forget_ended(self._engine)
         names = sorted({*garbage.packs, *garbage.segments.values()})
-        async with untidy.meanwhile(self._refs, names):
+        async with deletion.noting_untidy(self._refs, names):
             await compaction.drop_rows(self._engine, garbage.segments)
             await tally.release(garbage)
-            await usage.erase(self._engine, sorted(garbage.segments))
-            await replaced.make_room(self._engine, self._objects)
+            await logparts.erase_and_count(self._engine, sorted(garbage.segments))
+            await retention.make_room(self._engine, self._objects)
             self._freed += await deletion.delete(self._engine, names)
         self._freed += await delete_retired(self._engine, start.epoch)
         self._segments += len(garbage.segments)
@@ -230,7 +219,7 @@ class _Collection:
 
     async def _condemn(self, tally: Tally, before: int) -> bool:
         """Returns whether it came to the end of the garbage."""
-        oldest_upload = await parts.oldest_upload(self._refs, before)
+        oldest_upload = await retention.oldest_upload(self._refs, before)
 
         async def old(names: list[str], are_parts: bool) -> list[str]:
             return [name for name in names if epoch_of(name) < (oldest_upload if are_parts else before)]
@@ -297,3 +286,131 @@ class _Collection:
     async def _enter(self, stage: bytes) -> None:
         """The new revision stops any late write that would condemn or spare a pack."""
         self._guard = {keys.FULL: await keys.swap(self._refs, self._guard, {keys.FULL: stage})}
+
+
+# ------------------------------------------------------------------------------------------------------------
+# An engine whose calls outlast a failover, so that one lost call does not undo an hour of marking.
+
+_PAUSES_SECONDS = (0.05, 0.2, 0.5, 1, 2, 4)
+
+
+def with_retries(engine: Engine) -> Engine:
+    """A repeated commit may be applied twice, or report a failed guard because the first try was applied."""
+    parts: dict[str, Any] = {
+        part: _Retrying(getattr(engine, part)) for part in ("refs", "objects", "log", "index", "segments")
+    }
+    return replace(engine, **parts)
+
+
+class _Retrying:
+    def __init__(self, target: Any) -> None:
+        self._target = target
+
+    def misses(self) -> int:
+        return misses(self._target)
+
+    def __getattr__(self, name: str) -> Any:
+        method = getattr(self._target, name)
+        return lambda *args: retry(lambda: method(*args), _PAUSES_SECONDS, Unavailable, but=(Lost,))
+
+
+# ------------------------------------------------------------------------------------------------------------
+# The end of a full collection: deleting the garbage that only a listing shows.
+
+_EPOCHS_AT_ONCE = 64
+DOUBTED_ENTRIES = 1_000_000
+"""Of the epochs that are only in doubt, a collection lists the newest, with about this many entries of the log."""
+PATROLLED_ENTRIES = 1000
+_NEW_A_PATROLLED = 8
+_ENTRIES_A_LISTING = 16
+"""A collection patrols old epochs with about that many entries of the log, or with a share of the new ones."""
+
+
+class Tidier:
+    def __init__(self, engine: Engine, tally: Tally) -> None:
+        self.freed = 0
+        self.has_left_doubts = False
+        self._engine = engine
+        self._tally = tally
+        self._upkeep = Names()
+        self._noted: set[int] = set()
+
+    async def run(self, new: range) -> None:
+        """Search the epochs since the last collection for strays, and the untidy ones for all that nothing names."""
+        engine, missed = self._engine, misses(self._engine.objects)
+        notes = await keys.suffixes(engine.refs, keys.UNTIDY)
+        listed = {name: decode(entry.value, type=list[int]) for name, entry in notes.items()}
+        listed = await self._affordable(listed)
+        self.has_left_doubts = len(listed) < len(notes)
+        self._noted = {epoch for each in listed.values() for epoch in each if epoch < new.stop}
+        stored = await engine.objects.epochs()
+        await self._patrol([epoch for epoch in stored if 0 < epoch < new.start], new)
+        if not self._noted.isdisjoint(stored):
+            await self._find_upkeep()
+        due = [epoch for epoch in stored if epoch in new or epoch in self._noted]
+        for at in range(0, len(due), _EPOCHS_AT_ONCE):
+            swept = [epoch for epoch in due[at : at + _EPOCHS_AT_ONCE] if epoch]
+            await map_limited(
+                self._tidy, [each async for each in epochs.read_ledgers(engine, swept)], keys.LANES
+            )
+        for epoch in (epoch for epoch in stored if not 0 < epoch < new.stop):
+            await self._delete_unopened(epoch)
+        if misses(engine.objects) != missed:
+            return await deletion.note_untidy(engine.refs, new)
+        done = ({keys.UNTIDY + name: notes[name].revision} for name in listed if listed[name][-1] < new.stop)
+        await map_limited(lambda guard: engine.refs.commit(guard, dict.fromkeys(guard)), done, keys.LANES)
+
+    async def _affordable(self, notes: dict[str, list[int]]) -> dict[str, list[int]]:
+        chosen = {name: epochs for name, epochs in notes.items() if not name.endswith(deletion.DOUBT)}
+        left = DOUBTED_ENTRIES
+        for name in sorted(notes.keys() - chosen.keys(), key=notes.__getitem__, reverse=True):
+            if left > 0:
+                chosen[name] = notes[name]
+                left -= await self._cost(notes[name])
+        return chosen
+
+    async def _cost(self, epochs: list[int]) -> int:
+        return _ENTRIES_A_LISTING * len(epochs) + sum(map(len, await self._tally.spans(epochs)))
+
+    async def _patrol(self, old: list[int], new: range) -> None:
+        """Take some old epochs for untidy, since a late put or an old disk brings garbage back with no note.
+
+        One that is too large for what is left is taken by lot, so that the mean cost holds.
+        """
+        left = max(PATROLLED_ENTRIES, sum(map(len, await self._tally.spans(new))) // _NEW_A_PATROLLED)
+        start = random.randrange(len(old)) if old else 0
+        for epoch in old[start:] + old[:start]:
+            cost = await self._cost([epoch])
+            if random.randrange(cost) >= left:
+                return
+            self._noted.add(epoch)
+            left -= cost
+
+    async def _find_upkeep(self) -> None:
+        async for name in mark.upkeep(self._engine, 0, lambda epochs: not self._noted.isdisjoint(epochs)):
+            if epoch_of(name) in self._noted:
+                self._upkeep.add(name)
+        async for names in self._tally.counts.objects():
+            self._upkeep.update(name for name in names if epoch_of(name) in self._noted)
+
+    async def _tidy(self, published: Ledger) -> None:
+        engine, epoch = self._engine, published.epoch
+        left = set(await engine.objects.names(epoch))
+        if epoch in self._noted:
+            packs = left & published.packs()
+            left -= (packs - await gone(engine, packs)) | self._upkeep.of(epoch)
+            for span in await self._tally.spans([epoch]):
+                left -= {it.object async for _, it in logparts.entries(engine, span.start, span[-1]) if it}
+        else:
+            left -= published.names()
+        freed = await deletion.delete(engine, sorted(left - await self._tally.knows(sorted(left))))
+        self.freed += freed
+
+    async def _delete_unopened(self, epoch: int) -> None:
+        """What lies in an epoch that has never opened was left by a history that an operator gave up."""
+
+        async def is_unopened() -> bool:
+            return not 0 < epoch <= (await epochs.current(self._engine.refs)).epoch
+
+        if await is_unopened() and (names := await self._engine.objects.names(epoch)) and await is_unopened():
+            self.freed += await deletion.delete(self._engine, names)

@@ -1,25 +1,34 @@
-"""The part of `check` that any process can do: finding the packs with which nothing is wrong.
+"""The parts of a check that are done a stretch of packs at a time, and the record of how far it has come."""
 
-It only vouches. `check` examines every other pack itself, and so makes all the findings.
-"""
-
+import time
 from collections import deque
-from collections.abc import Callable, Sequence
+from collections.abc import Callable, Mapping, Sequence
 from contextlib import suppress
 from functools import partial
+from itertools import accumulate
 
 import msgspec
 
 from hedgerow.api.request import LISTS_BYTES, Access, Cost, Request
-from hedgerow.collect import ledger, logparts, mark, sweep, unrecorded
+from hedgerow.collect import epochs, keys, logparts, mark, sweep
 from hedgerow.collect.names import Names
 from hedgerow.engine.cells import index_check
 from hedgerow.engine.coordination.delegation import Divided
 from hedgerow.engine.core import Engine
-from hedgerow.errors import Unavailable
-from hedgerow.format import pack
+from hedgerow.errors import Unauthorized, Unavailable
+from hedgerow.format import pack, records
+from hedgerow.format.pack import Pointer
+from hedgerow.format.published import commit_in
+from hedgerow.format.records import decode, encode
 from hedgerow.format.segment import Segment
 from hedgerow.storage.objects import prefix_of
+from hedgerow.storage.refs import BULK_KEYS, Refs
+from hedgerow.util.tasks import map_limited
+
+# ------------------------------------------------------------------------------------------------------------
+# The part of `check` that any process can do: finding the packs with which nothing is wrong.
+#
+# It only vouches. `check` examines every other pack itself, and so makes all the findings.
 
 
 class SoundPack(msgspec.Struct, frozen=True, array_like=True, gc=False, forbid_unknown_fields=True):
@@ -49,7 +58,7 @@ async def inspect(engine: Engine, request: InspectPacks) -> dict[str, SoundPack]
         outlines = await mark.read_quickly(engine.objects, request.packs)
         commits = [(name, at, it) for name, each in outlines.items() for at, it in enumerate(each)]
         op_ids = {pack.pointer(name, at): it.op_id for name, at, it in commits}
-        doubtful = {pack.split(it)[0] for it in await unrecorded.misrecorded(engine, op_ids)}
+        doubtful = {pack.split(it)[0] for it in await misrecorded(engine, op_ids)}
         numbers = (number for _, _, commit in commits for number in commit.segments)
         entries = {number: it async for number, it in logparts.chosen(engine, numbers) if it}
         doubtful.update(name for name, _, commit in commits if not _is_plain(name, commit, entries))
@@ -122,7 +131,101 @@ class Inspector:
 
     async def _published(self, epoch: int) -> set[str]:
         if 0 < epoch <= self._swept:
-            return (await anext(ledger.read(self._engine, [epoch]))).packs()
+            return (await anext(epochs.read_ledgers(self._engine, [epoch]))).packs()
         if not self._unswept:
             self._unswept, _ = await sweep.mark_commits(self._engine.refs, self._swept + 1)
         return self._unswept.of(epoch)
+
+
+# ------------------------------------------------------------------------------------------------------------
+# How far a check has come, so that the next can go on from there if it is interrupted.
+#
+# It is saved only while nothing is wrong. So a check that resumes meets every finding again.
+
+SAVE_SECONDS = 30.0
+FRESH_SECONDS = 86400
+"""A check that has stood still for longer starts again."""
+_MOST_BYTES = 2 << 20
+
+
+class Progress(msgspec.Struct, frozen=True, array_like=True):
+    first: int = 0
+    stop: int = 0
+    """The epochs between these two are checked."""
+    counts: list[int] = msgspec.field(default_factory=lambda: [0, 0, 0])
+    """Their objects, those that are short of copies, and their orphans."""
+    packs: list[str] = []
+    segments: list[int] = []
+    """What they link to in earlier epochs."""
+    saved: float = 0
+    orphans: dict[int, bytes] = {}
+    """Their hashes, by epoch."""
+
+
+def oldest_progress(orphans: dict[int, bytes]) -> dict[int, bytes]:
+    """As many as can be saved. A commit that is yet to be followed names no part that is much newer than itself."""
+    sizes = accumulate(len(orphans[epoch]) for epoch in sorted(orphans))
+    return {
+        epoch: orphans[epoch]
+        for epoch, size in zip(sorted(orphans), sizes, strict=True)
+        if size <= _MOST_BYTES // 4
+    }
+
+
+async def load_progress(refs: Refs) -> Progress:
+    found, _ = await keys.load(refs, keys.CHECKING, Progress())
+    return found if abs(time.time() - found.saved) < FRESH_SECONDS else Progress()
+
+
+async def save_progress(refs: Refs, progress: Progress | None) -> None:
+    """A backup, or a folder that is read-only, keeps none."""
+    value = encode(progress) if progress else None
+    if len(value) <= _MOST_BYTES if value else (await refs.get(keys.CHECKING))[0]:
+        with suppress(Unauthorized, Unavailable):
+            await refs.commit({}, {keys.CHECKING: value})
+
+
+# ------------------------------------------------------------------------------------------------------------
+# Finding the commits whose op records are gone, so that a resubmission would run again.
+
+GIVEN_UP = "collector/unrecorded/"
+"""Each key lists commits whose op records an operator has given up."""
+
+
+class Unrecorded:
+    def __init__(self, engine: Engine) -> None:
+        self.op_ids: dict[Pointer, str] = {}
+        """Those that seemed to have no record."""
+        self._engine = engine
+
+    async def look_for(self, op_ids: Mapping[Pointer, str]) -> None:
+        self.op_ids.update({it: op_ids[it] for it in await misrecorded(self._engine, op_ids)})
+
+    async def confirmed(self) -> dict[Pointer, bytes | None]:
+        """They are looked for again, since the index may have been wrong."""
+        async for page in keys.pages(self._engine.refs, GIVEN_UP):
+            for _, entry in page:
+                for given_up in decode(entry.value, type=list[Pointer]):
+                    self.op_ids.pop(given_up, None)
+        return await misrecorded(self._engine, self.op_ids)
+
+    async def give_up(self) -> list[str]:
+        commits = sorted(await self.confirmed())
+        for start in range(0, len(commits), BULK_KEYS):
+            await self._engine.refs.commit(
+                {}, {GIVEN_UP + commits[start]: encode(commits[start : start + BULK_KEYS])}
+            )
+        return sorted(self.op_ids[it] for it in commits)
+
+
+async def misrecorded(engine: Engine, op_ids: Mapping[Pointer, str]) -> dict[Pointer, bytes | None]:
+    """The commits that their op ids' records do not name, with those records."""
+    commits, wrong = sorted(op_ids, key=op_ids.__getitem__), dict[Pointer, bytes | None]()
+
+    async def look(start: int) -> None:
+        batch = commits[start : start + BULK_KEYS]
+        found = await engine.read_settled([records.OP + op_ids[it] for it in batch])
+        wrong.update({it: record for it, record in zip(batch, found, strict=True) if commit_in(record) != it})
+
+    await map_limited(look, range(0, len(commits), BULK_KEYS), 2)
+    return wrong

@@ -1,8 +1,4 @@
-"""The collector's edits of the log: erasing dead entries, and moving whole blocks from the refs into objects.
-
-Parts may overlap, since a block's object is published before the small parts that it replaces are deleted, and
-goes only after the pieces in which it returns are there. Readers take the small parts, which may have erased more.
-"""
+"""The collector's work on the log: erasing dead entries, moving old blocks out of the refs, and summing its bytes."""
 
 from bisect import bisect_left
 from collections.abc import AsyncIterator, Callable, Container, Iterable, Iterator, Sequence
@@ -10,16 +6,27 @@ from contextlib import suppress
 from functools import partial
 from itertools import groupby, islice
 
-from hedgerow.collect import epochs, keys, replaced, sparing
+from msgspec.structs import replace
+
+from hedgerow.collect import epochs, keys, retention, sparing
 from hedgerow.engine.core import Engine
-from hedgerow.engine.data.log_pages import encode_block, find_blocks
-from hedgerow.engine.data.segment_log import BLOCK
+from hedgerow.engine.data import segment_log
+from hedgerow.engine.data.segment_log import BLOCK, encode_block, find_blocks
 from hedgerow.errors import Unavailable
 from hedgerow.format import records, shelves
 from hedgerow.format.records import LogPart, decode, encode, log_key
 from hedgerow.format.segment import Segment
+from hedgerow.format.shelves import Shelf
+from hedgerow.format.usage import KEY, Usage
+from hedgerow.storage.objects import epoch_of
 from hedgerow.storage.refs import BULK_KEYS
 from hedgerow.util.tasks import map_limited
+
+# ------------------------------------------------------------------------------------------------------------
+# The collector's edits of the log: erasing dead entries, and moving whole blocks from the refs into objects.
+#
+# Parts may overlap, since a block's object is published before the small parts that it replaces are deleted, and
+# goes only after the pieces in which it returns are there. Readers take the small parts, which may have erased more.
 
 _PARTS_AT_ONCE = 256
 _BLOCKS_AT_ONCE = 32
@@ -102,7 +109,7 @@ async def erase(engine: Engine, dead: Sequence[int]) -> None:
                     await sparing.spare_replaced(engine, [part.entries])
                     changes |= {
                         records.RETIRED + part.entries: b"",
-                        **await replaced.keeping(engine, [part.entries]),
+                        **await retention.keeping_replaced(engine, [part.entries]),
                     }
                     may_return = len(inline) <= _RETURNED_BYTES - returned_bytes
                     if not (may_return and returned_bytes):
@@ -209,7 +216,9 @@ async def _move_blocks(engine: Engine, blocks: range, revision: int) -> None:
             erased = await _erased_in_small_parts(engine, first, log_key(last))
             if listed := await _without(engine, block, erased):
                 await sparing.spare_replaced(engine, [held])
-                changes.update({records.RETIRED + held: b"", **await replaced.keeping(engine, [held])})
+                changes.update(
+                    {records.RETIRED + held: b"", **await retention.keeping_replaced(engine, [held])}
+                )
         if listed:
             fence, published = await _store_block(engine, first, listed[: last + 1 - first])
             guards.update(fence)
@@ -226,4 +235,115 @@ async def _move_blocks(engine: Engine, blocks: range, revision: int) -> None:
         changes = {**dict.fromkeys(batch), keys.LOG_MOVED: encode(blocks.start if small else blocks.stop)}
         revision = await keys.swap(engine.refs, {keys.LOG_MOVED: revision}, changes)
         if not small:
+            return
+
+
+# ------------------------------------------------------------------------------------------------------------
+# Moving the records of old blocks of the log out of the refs. Otherwise a busy year would leave 20 million keys.
+
+_SHELVES_A_ROUND = 16
+
+
+async def shelve(engine: Engine, before: int) -> None:
+    """Shelve the blocks that are at least a shelf older than this entry, and those that have changed since."""
+    end = (before // shelves.ENTRIES - 1) * shelves.ENTRIES
+    with suppress(keys.Overtaken):
+        for _ in range(_SHELVES_A_ROUND if end > 0 else 0):
+            moved, revision = await keys.load(engine.refs, keys.LOG_MOVED, 0)
+            whole = moved * segment_log.BLOCK // shelves.ENTRIES * shelves.ENTRIES
+            if not (oldest := await engine.refs.scan(records.LOG, log_key(min(end, whole)), 1)):
+                return
+            first = shelves.last_in(oldest[0][0]) // shelves.ENTRIES * shelves.ENTRIES
+            guards, changes = await _prepare(engine, first)
+            await keys.swap(
+                engine.refs, guards | {keys.LOG_MOVED: revision}, {keys.LOG_MOVED: encode(moved), **changes}
+            )
+
+
+async def _prepare(engine: Engine, first: int) -> tuple[dict[str, int], dict[str, bytes | None]]:
+    """The guards and changes that replace a stretch's keys, and its last shelf, by a new one."""
+    found = await engine.refs.scan(log_key(first), log_key(first + shelves.ENTRIES), shelves.ENTRIES)
+    parts = {shelves.last_in(key): decode(stored.value, type=LogPart) for key, stored in found}
+    if inline := [last for last, part in parts.items() if not isinstance(part.entries, str)]:
+        # A backup erased entries there, and has been restored. They must first become blocks again.
+        return {}, {keys.LOG_MOVED: encode(inline[0] // segment_log.BLOCK)}
+    changes: dict[str, bytes | None] = dict.fromkeys(map(log_key, parts))
+    if stored := (await engine.refs.get(key := shelves.key_of(first)))[0]:
+        last = decode(stored.value, type=Shelf)
+        shelved = last.parts_in(await engine.objects.get(*last.objects))
+        if (parts := shelved | parts) == shelved:  # It would get the name that is being retired.
+            return {}, changes
+        await sparing.spare_replaced(engine, last.objects)
+        changes |= {
+            records.RETIRED + last.objects[0]: b"",
+            **await retention.keeping_replaced(engine, last.objects),
+        }
+    if len(parts) * segment_log.BLOCK != shelves.ENTRIES:
+        raise keys.Overtaken
+    data, slot_bytes = shelves.encode_shelf(parts.values())
+    name, guards, published = await epochs.store_object(engine, data)
+    ages = [epoch_of(str(part.entries)) for part in parts.values()]
+    changes[key] = encode(Shelf((name,), len(parts), slot_bytes, min(ages), max(ages)))
+    return guards, changes | published
+
+
+# ------------------------------------------------------------------------------------------------------------
+# Keeping the sums of `format.usage` as the log grows and is erased. No write waits for this.
+
+_COUNTED_AT_ONCE = 1 << 15
+_ERASED_AT_ONCE = 1 << 14
+
+
+async def count_usage(engine: Engine) -> Usage:
+    """Add the segments that were in the log at the start. A store that takes no writes keeps the sums to itself."""
+    end, _ = await keys.load(engine.refs, records.LOG_END, 0)
+    usage, revision = await keys.load(engine.refs, KEY, Usage())
+    while usage.upto < end:
+        last, leaving = min(end, usage.upto + _COUNTED_AT_ONCE), set(usage.leaving)
+        new = entries(engine, usage.upto + 1, last)
+        usage = replace(
+            usage.plus([it async for number, it in new if it and number not in leaving]), upto=last
+        )
+        if engine.role:
+            continue
+        if not (revision := await engine.refs.commit({KEY: revision}, {KEY: encode(usage)}) or 0):
+            usage, revision = await keys.load(engine.refs, KEY, Usage())
+    return usage
+
+
+async def erase_and_count(engine: Engine, dead: Sequence[int]) -> None:
+    """Take these ascending entries off the sums, and then out of the log."""
+    for start in range(0, len(dead), _ERASED_AT_ONCE):
+        some = dead[start : start + _ERASED_AT_ONCE]
+        while not await _take_off(engine, some):
+            pass
+        await erase(engine, some)
+        await _forget(engine, set(some))
+
+
+async def _take_off(engine: Engine, dead: Sequence[int]) -> bool:
+    """False if another erasure came between, which may have taken the same entries off."""
+    began, _ = await keys.load(engine.refs, KEY, Usage())
+    found = {number: it async for number, it in chosen(engine, set(dead) - set(began.leaving)) if it}
+    while found:
+        usage, revision = await keys.load(engine.refs, KEY, Usage())
+        if usage.erasures != began.erasures:
+            return False
+        usage = usage.plus((it for number, it in found.items() if number <= usage.upto), -1)
+        usage = replace(usage, leaving=(*usage.leaving, *found), erasures=usage.erasures + 1)
+        if await engine.refs.commit({KEY: revision}, {KEY: encode(usage)}):
+            break
+    return True
+
+
+async def _forget(engine: Engine, erased: set[int]) -> None:
+    """Those too that another has erased, and did not live to forget."""
+    while True:
+        usage, revision = await keys.load(engine.refs, KEY, Usage())
+        erased |= {number async for number, it in chosen(engine, set(usage.leaving) - erased) if not it}
+        if erased.isdisjoint(usage.leaving):
+            return
+        leaving = tuple(number for number in usage.leaving if number not in erased)
+        usage = replace(usage, leaving=leaving, erasures=usage.erasures + 1)
+        if await engine.refs.commit({KEY: revision}, {KEY: encode(usage)}):
             return

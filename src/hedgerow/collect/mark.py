@@ -1,25 +1,33 @@
-"""Marking what commits reach. A pack is marked whole, with the parents and the segments of all its commits."""
+"""Marking what commits reach, and reading the links between packs."""
 
-from collections import defaultdict
-from collections.abc import AsyncIterator, Awaitable, Callable, Iterable, Sequence
-from contextlib import suppress
-from typing import Protocol
+from collections import defaultdict, deque
+from collections.abc import AsyncGenerator, AsyncIterator, Awaitable, Callable, Iterable, Sequence
+from contextlib import closing, suppress
+from functools import partial
+from typing import NamedTuple, Protocol
 
-from hedgerow.collect import keys, ledger, logparts
+import msgspec
+
+from hedgerow.api.request import LISTS_BYTES, Access, Cost, Request
+from hedgerow.collect import epochs, keys, logparts
 from hedgerow.collect.names import Names
 from hedgerow.collect.sweep import roots
+from hedgerow.engine.coordination.delegation import Divided
 from hedgerow.engine.core import Engine
-from hedgerow.engine.graph.packs import Packs
+from hedgerow.engine.graph.commits import Packs
 from hedgerow.engine.operations import directory
 from hedgerow.errors import Unavailable
 from hedgerow.format import pack, records
 from hedgerow.format.pack import Outline, Pointer, StoredCommit
+from hedgerow.format.published import Ledger
 from hedgerow.format.records import Ref, decode
 from hedgerow.storage.copies import verify_copies
 from hedgerow.storage.gathering import get_many, get_small
 from hedgerow.storage.objects import NAME_LENGTH, Lost, Objects, epoch_of
-from hedgerow.util.pace import pace
-from hedgerow.util.tasks import map_limited
+from hedgerow.util.tasks import map_limited, pace
+
+# ------------------------------------------------------------------------------------------------------------
+# Marking what commits reach. A pack is marked whole, with the parents and the segments of all its commits.
 
 _PACKS_AT_ONCE = 16
 _PACKS_A_READ = 256
@@ -155,10 +163,91 @@ async def upkeep(
     """
     for name in await logparts.objects(engine, is_wanted):
         yield name
-    async for located in ledger.locate(engine, range(1, swept + 1)):
+    async for located in epochs.locate_ledgers(engine, range(1, swept + 1)):
         if isinstance(located, str):
             yield located
     for name in await directory.objects(engine):
         yield name
     async for name in roots(engine.refs):
         yield name
+
+
+# ------------------------------------------------------------------------------------------------------------
+# The part of counting links that any process can do: reading those of many packs.
+
+
+class Linked(msgspec.Struct, array_like=True, gc=False, forbid_unknown_fields=True):
+    """What one pack links to."""
+
+    packs: tuple[str, ...]
+    segments: tuple[int, ...] = ()
+    parts: tuple[int, ...] | None = None
+    """Those of each of the segments, if the log has been read."""
+
+    @classmethod
+    def by(cls, name: str, commits: Iterable[Links]) -> "Linked":
+        commits = list(commits)
+        segments = {number for commit in commits for number in commit.segments}
+        return cls(tuple(linked_packs(name, commits)), tuple(segments))
+
+
+class ReadLinks(Request[dict[str, Linked | None]], frozen=True):
+    """A pack that is gone has None. One that could not be read at once is left out."""
+
+    answer = dict[str, Linked | None]
+    cost = Cost("scan", LISTS_BYTES)
+    store: str
+    packs: list[str]
+
+    @property
+    def access(self) -> Access:
+        return "admin"
+
+
+async def read(engine: Engine, objects: Objects, request: ReadLinks) -> dict[str, Linked | None]:
+    """`objects` are the engine's, without any retries."""
+    ended = await gone(engine, names := request.packs)
+    outlines = await read_quickly(objects, [name for name in names if name not in ended])
+    found = {name: Linked.by(name, commits) for name, commits in outlines.items()}
+    await add_parts(engine, found.values())
+    return {**found, **dict.fromkeys(ended)}
+
+
+async def add_parts(engine: Engine, packs: Iterable[Linked]) -> None:
+    lacking = [it for it in packs if it.parts is None]
+    numbers = (number for linked in lacking for number in linked.segments)
+    parts = {number: it.parts async for number, it in logparts.chosen(engine, numbers) if it and it.parts}
+    for linked in lacking:
+        linked.parts = (
+            tuple(it for number in linked.segments for it in parts.get(number, ())) if parts else ()
+        )
+
+
+async def gone(engine: Engine, names: Iterable[str]) -> set[str]:
+    """Those of these packs and parts that have been collected."""
+    ordered = sorted(names)
+    notes = await engine.read_settled([records.GONE + name for name in ordered])
+    return {name for name, note in zip(ordered, notes, strict=True) if note is not None}
+
+
+class Epoch(NamedTuple):
+    published: Ledger
+    object: str
+    """That of the ledger, if it has one."""
+    links: dict[str, Linked | None]
+
+
+async def of_epochs(engine: Engine, objects: Objects, swept: range) -> AsyncGenerator[Epoch, None]:
+    """In order. The links of the next ones are being read meanwhile."""
+    work = Divided(engine.delegates, partial(ReadLinks, engine.store.name), partial(read, engine, objects))
+    ahead = deque[tuple[Ledger, str]]()
+    with closing(work):
+        async for located in epochs.locate_ledgers(engine, swept):
+            ahead.append(
+                (await epochs.load_ledger(engine, located), located if isinstance(located, str) else "")
+            )
+            work.begin(sorted(ahead[-1][0].packs()))
+            while not work.has_room:
+                yield Epoch(*ahead.popleft(), await work.take())
+        while ahead:
+            yield Epoch(*ahead.popleft(), await work.take())

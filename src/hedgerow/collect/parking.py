@@ -13,10 +13,10 @@ from typing import TypeVar
 import msgspec
 from msgspec.structs import replace
 
-from hedgerow.collect import deletion, epochs, keys, replaced, sparing, untidy
+from hedgerow.collect import deletion, epochs, keys, retention, sparing
 from hedgerow.engine.coordination.lease import Lease
 from hedgerow.engine.core import Engine
-from hedgerow.engine.landing.merge_records import joined, stored
+from hedgerow.engine.landing.batch import joined, stored_holders
 from hedgerow.engine.sorted_tables import Pairs, SortedTables, TableWriter
 from hedgerow.errors import Unavailable
 from hedgerow.format import records
@@ -88,7 +88,7 @@ class Parker:
         guards: dict[str, int] = {}
         changes: dict[str, bytes | None] = {}
         for (revision, key, ref), record in zip(batch, entries, strict=True):
-            merged = joined(ref.merged, stored(record))
+            merged = joined(ref.merged, stored_holders(record))
             guards[key] = revision
             changes[key] = encode(replace(ref, merged=merged, tabled=True, leaving=True))
             if record:
@@ -105,7 +105,7 @@ class Parker:
                 async for names in self._tables.objects(root, skip_absent=True):
                     await deletion.delete(self._engine, names)
             except Unavailable:  # An earlier round may have deleted it, though too few answer to prove that.
-                await untidy.note(self._refs, [epoch_of(root)])
+                await deletion.note_untidy(self._refs, [epoch_of(root)])
 
     async def _publish(self, waiting: Pairs, revision: int, guard: int) -> None:
         """Write one table, which takes in the newest others until the next is much larger."""
@@ -125,8 +125,10 @@ class Parker:
             for root in roots:
                 old = [name async for names in self._tables.objects(root) for name in names]
                 await sparing.spare_replaced(self._engine, old)
-                if len(old) <= replaced.MOST_KEPT:
-                    await keys.write_paced(self._refs, (await replaced.keeping(self._engine, old)).items())
+                if len(old) <= retention.MOST_KEPT:
+                    await keys.write_paced(
+                        self._refs, (await retention.keeping_replaced(self._engine, old)).items()
+                    )
             await epochs.open_next(
                 self._refs,
                 beside=lambda epoch: {keys.PARKED: encode(Parked(revision, epoch, roots))},

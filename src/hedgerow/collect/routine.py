@@ -12,27 +12,15 @@ from typing import TypeAlias
 
 import msgspec
 
-from hedgerow.collect import (
-    compaction,
-    deletion,
-    epochs,
-    full,
-    holds,
-    keys,
-    ledger,
-    logparts,
-    replaced,
-    shelving,
-    usage,
-)
+from hedgerow.collect import compaction, deletion, epochs, full, keys, logparts, retention
 from hedgerow.collect.archive import Archiver, move_packs
-from hedgerow.collect.ledger import Ledger
+from hedgerow.collect.epochs import Ledger
 from hedgerow.collect.parking import Parker
 from hedgerow.collect.sweep import Swept, delete_retired, record_ledgers
 from hedgerow.engine.coordination.lease import Lease
 from hedgerow.engine.core import Engine
 from hedgerow.engine.history import merged
-from hedgerow.engine.landing import merge_records
+from hedgerow.engine.landing.batch import stored_holders
 from hedgerow.engine.operations import directory
 from hedgerow.errors import Unavailable
 from hedgerow.format import records
@@ -208,7 +196,7 @@ class Collector:
         logger.log(level, "swept to epoch %d in %.1f s", self._swept.epoch, seconds)
 
     async def _count(self) -> None:
-        await usage.count(self._engine)
+        await logparts.count_usage(self._engine)
 
     async def park(self) -> None:
         with _logging_failure():
@@ -239,8 +227,8 @@ class Collector:
         )
 
     async def _release(self) -> None:
-        await holds.release_lapsed(self._engine.refs)
-        await replaced.release(self._engine)
+        await retention.release_lapsed_holds(self._engine.refs)
+        await retention.release_replaced(self._engine)
 
     async def _compact(self) -> None:
         await compaction.compact(self._engine)
@@ -264,7 +252,7 @@ class Collector:
 
     async def _move_log(self) -> None:
         await logparts.move_out(self._engine, self._swept.log)
-        await shelving.shelve(self._engine, self._swept.log)
+        await logparts.shelve(self._engine, self._swept.log)
 
     async def _collect_fully(self) -> None:
         await (full.collect_if_due if self._is_leading else full.resume_if_abandoned)(self._engine)
@@ -279,7 +267,7 @@ class Collector:
         due.update(1 + (2 * self._patrolled + step) % swept for step in range(2))
         freed = 0
         for epoch in sorted(due):
-            async for published in ledger.read(self._engine, range(epoch, epoch + 1)):
+            async for published in epochs.read_ledgers(self._engine, range(epoch, epoch + 1)):
                 freed += await deletion.delete_others(self._engine, epoch, published.names())
         self._rechecked = swept
         logger.log(logging.INFO if freed else logging.DEBUG, "deleted %d strays", freed)
@@ -304,7 +292,7 @@ class Collector:
         guards, changes = fence.guard(), dict[str, bytes | None]()
         for line in (line for line, record in zip(ended, dropped, strict=True) if record is None):
             guards |= {records.MERGED + line: batch[line].revision, records.DROPPED + line: 0}
-            ending = merged.late_ending(merge_records.stored(batch[line]))
+            ending = merged.late_ending(stored_holders(batch[line]))
             changes |= {records.MERGED + line: None, records.DROPPED + line: encode(ending)}
         if changes:
             await refs.commit(guards, changes)  # If any has changed, they wait for their next turn.

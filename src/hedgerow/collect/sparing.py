@@ -19,10 +19,10 @@ import msgspec
 from msgspec import DecodeError
 from msgspec.structs import replace
 
-from hedgerow.collect import epochs, keys, ledger, replaced
+from hedgerow.collect import epochs, keys, retention
 from hedgerow.engine import identity
 from hedgerow.engine.core import Engine
-from hedgerow.engine.graph.packs import Packs
+from hedgerow.engine.graph.commits import Packs
 from hedgerow.engine.sorted_tables import Node
 from hedgerow.errors import HedgerowError, Unavailable
 from hedgerow.format import pack, segment, shelves
@@ -91,7 +91,7 @@ async def spared(engine: Engine, start: str = "") -> Callable[[str], bool]:
     names = {name for name, until in record.until.items() if until > now}
     if record.own_until > now:
         names.update(name for name, _, until in await _replaced(engine.refs, start) if until > now)
-    names |= await replaced.kept(engine, start)
+    names |= await retention.kept_replaced(engine, start)
     return lambda name: name in names or prefix_of(name) in names
 
 
@@ -138,11 +138,12 @@ async def not_spared(engine: Engine, names: Sequence[str]) -> list[str]:
     swept = await _last_swept(engine.refs)
     later = sorted(epoch for epoch in set(map(epoch_of, doubtful)) if 0 < record.ahead <= epoch <= swept)
     own = (
-        {name for name, _, _ in await _replaced(engine.refs, start)} | await replaced.kept(engine, start)
+        {name for name, _, _ in await _replaced(engine.refs, start)}
+        | await retention.kept_replaced(engine, start)
         if later
         else set()
     )
-    async for published in ledger.read(engine, later):
+    async for published in epochs.read_ledgers(engine, later):
         doubtful -= published.names() - record.until.keys() - own
     # One of a later epoch may yet be written again.
     final = {name for name in doubtful if 0 < epoch_of(name) <= swept}
@@ -214,7 +215,7 @@ class Look:
         return cls(engine, noted, revision)
 
     async def spare(self, unpublished: list[str], first_epoch: int) -> None:
-        """A lost write leaves a pack, or only a segment if its pack rode in the lost refs. A lost round may leave
+        """A lost write leaves a pack, or only a segment if its pack was inline in the lost refs. A lost round may leave
         an object of the collector's own.
 
         Without such a sign, none of these is spared. If the listing stays partial, the unswept epochs are, whole.
@@ -236,10 +237,10 @@ class Look:
             until = dict.fromkeys(kept, now + SPARED_SECONDS) | until
         garbage = [name for name in self._last.garbage if name in until or prefix_of(name) in until]
         record = replace(self._last, until=until, garbage=garbage, ahead=ahead)
-        if kept or engine.commits.packs.may_ride:  # A merge whose pack rode leaves no sign.
+        if kept or engine.commits.packs.may_inline:  # A merge whose pack was inline leaves no sign.
             record = replace(record, own_epoch=current, own_until=now + SPARED_SECONDS)
         await keys.swap(engine.refs, {SPARED: self._revision}, {SPARED: encode(record)})
-        if not engine.commits.packs.may_ride:
+        if not engine.commits.packs.may_inline:
             _have_looked.add(engine.commits.packs)
 
     def _stays_partial(self, listing: list[str]) -> bool:
@@ -269,7 +270,7 @@ async def _is_sign(engine: Engine, name: str) -> bool:
     except Unavailable:  # It may have been one.
         return True
     if segment.made_at(data) is not None:
-        return packs.may_ride
+        return packs.may_inline
     with suppress(DecodeError, HedgerowError):  # It is another kind of object.
         return bool(pack.decode(name, data).commits) and not packs.is_own(name)
     with suppress(DecodeError, zlib.error):

@@ -8,7 +8,7 @@ from collections.abc import AsyncIterator, Awaitable, Callable
 
 import msgspec
 
-from hedgerow.collect import deletion, epochs, keys, ledger, logparts, sparing, usage
+from hedgerow.collect import deletion, epochs, keys, logparts, sparing
 from hedgerow.collect.names import Names
 from hedgerow.engine.core import Engine
 from hedgerow.engine.operations import directory
@@ -56,10 +56,10 @@ async def record_ledgers(
     dead, starts = await _mark_segments(engine, swept.log, closed, written, others)
     if (await keys.load(refs, keys.SWEPT, swept))[1] != revision:
         raise keys.Overtaken  # Op records may have left during the scan, so the mark may be incomplete.
-    await usage.erase(engine, dead)
+    await logparts.erase_and_count(engine, dead)
     for epoch in closed:
         published = Ledger(epoch, packs.hashes(epoch), others.hashes(epoch))
-        guards, changes = await ledger.prepare(engine, published)
+        guards, changes = await epochs.prepare_ledger(engine, published)
         swept = Swept(epoch, min(start for later, start in starts.items() if later > epoch))
         revision = await keys.swap(
             refs, guards | {keys.SWEPT: revision}, changes | {keys.SWEPT: encode(swept)}
@@ -73,7 +73,7 @@ async def was_left_out(engine: Engine, name: str) -> bool:
     """Whether the object's epoch has been swept, and never published it."""
     swept, _ = await keys.load(engine.refs, keys.SWEPT, Swept())
     own = [epoch_of(name)] if 0 < epoch_of(name) <= swept.epoch else []
-    return any([name not in published.names() async for published in ledger.read(engine, own)])
+    return any([name not in published.names() async for published in epochs.read_ledgers(engine, own)])
 
 
 async def roots(refs: Refs) -> AsyncIterator[str]:

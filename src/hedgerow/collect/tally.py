@@ -25,21 +25,157 @@ e, an epoch (8 hex digits), and < or >: The first, or the last, of that epoch's 
 """
 
 from collections import Counter
-from collections.abc import Awaitable, Callable, Collection, Iterable, Mapping, Sequence
-from contextlib import aclosing
+from collections.abc import (
+    AsyncIterator,
+    Awaitable,
+    Callable,
+    Collection,
+    Iterable,
+    Iterator,
+    Mapping,
+    Sequence,
+)
+from contextlib import aclosing, contextmanager, suppress
 from dataclasses import dataclass, field
 from itertools import groupby
 from typing import TypeAlias
 
-from hedgerow.collect import keys, ledger, links, logparts, untidy
-from hedgerow.collect.counts import Counts, Miscounted
-from hedgerow.collect.links import Linked
+import msgspec
+
+from hedgerow.collect import deletion, epochs, keys, logparts, mark
+from hedgerow.collect.mark import Linked
 from hedgerow.collect.tracing import Tracer
+from hedgerow.engine.coordination.lease import Lease
 from hedgerow.engine.core import Engine
+from hedgerow.engine.sorted_tables import SortedTables, TableEditor
+from hedgerow.errors import Unavailable
 from hedgerow.format import records
+from hedgerow.format.records import SortedTable, decode, encode
 from hedgerow.format.segment import Segment
-from hedgerow.storage.objects import epoch_of, epoch_prefix, hash_of
-from hedgerow.util.tasks import Cache
+from hedgerow.storage.objects import Lost, epoch_of, epoch_prefix, hash_of
+from hedgerow.util.tasks import Cache, map_eagerly
+
+# ------------------------------------------------------------------------------------------------------------
+# A sorted map of whole numbers that full collections hand on. Reading or changing a few costs the same at any size.
+#
+# The latest changes lie in its record, and the rest in a table that shares most of its objects with the one before.
+
+INLINE_KEYS = 2000
+_MOST_INLINE_KEYS = 30_000
+"""While there is no room for objects."""
+_CACHE_BYTES = 32 << 20
+
+
+class Miscounted(Exception):
+    """The counts cannot be used any more, and must be made again from the whole history."""
+
+
+class Stored(msgspec.Struct, frozen=True, array_like=True):
+    root: str = ""
+    recent: dict[str, int] = {}
+
+
+class Counts:
+    """An absent key has 0."""
+
+    def __init__(self, engine: Engine, stored: Stored, revision: int) -> None:
+        self.is_new = not revision
+        self._engine = engine
+        self._tables = SortedTables(engine.objects, _CACHE_BYTES)
+        self._root, self._recent = stored.root, dict(stored.recent)
+        self._revision = revision
+        self._has_room = True
+
+    @classmethod
+    async def load(cls, engine: Engine) -> "Counts":
+        return cls(engine, *await keys.load(engine.refs, keys.COUNTS, Stored()))
+
+    def update(self, values: Mapping[str, int]) -> None:
+        self._recent.update(values)
+
+    async def get(self, wanted: Sequence[str]) -> list[int]:
+        async def stored(key: str) -> int:
+            return _number(await self._tables.get([SortedTable(self._root, 0)], key))
+
+        unknown = sorted({key for key in wanted if key not in self._recent}) if self._root else []
+        with _whole():
+            found = dict(zip(unknown, await map_eagerly(stored, unknown, keys.LANES), strict=True))
+        return [self._recent.get(key) or found.get(key, 0) for key in wanted]
+
+    async def suffixes(self, prefix: str) -> list[str]:
+        """The keys that have this prefix, without it, in order."""
+        found = {key: value async for key, value in self._tabled(prefix)}
+        found.update(each for each in self._recent.items() if each[0].startswith(prefix))
+        return sorted(key.removeprefix(prefix) for key, value in found.items() if value)
+
+    async def objects(self) -> AsyncIterator[list[str]]:
+        with _whole():
+            if self._root:
+                async for names in self._tables.objects(self._root):
+                    yield names
+
+    async def save(self, guard: Callable[[], Mapping[str, int]]) -> None:
+        """If there is no room for them, the saved counts are dropped, and the next collection counts all again."""
+        if not self._root:
+            self._recent = {key: value for key, value in self._recent.items() if value}
+        if len(self._recent) > INLINE_KEYS and self._has_room:
+            with _whole():
+                await self._move_to_table(guard())
+            if self._has_room:
+                return
+        fits = len(self._recent) <= _MOST_INLINE_KEYS
+        await self._swap(guard(), Stored(self._root, self._recent) if fits else None)
+
+    async def _tabled(self, prefix: str) -> AsyncIterator[tuple[str, int]]:
+        with _whole():
+            async for run in self._tables.merged([SortedTable(self._root, 0)] * bool(self._root), prefix, []):
+                for key, value in run:
+                    if not key.startswith(prefix):
+                        return
+                    yield key, _number(value)
+
+    async def _move_to_table(self, guard: Mapping[str, int]) -> None:
+        refs = self._engine.refs
+        changes = [(key, encode(value) if value else b"") for key, value in sorted(self._recent.items())]
+        async with Lease(refs) as lease:
+            fence = await epochs.current(refs)
+            lease.hold(fence.epoch)
+            editor, root = TableEditor(self._tables, self._engine.objects, fence.epoch), None
+            with suppress(Unavailable), _whole():
+                root = await editor.edit(self._root, changes)
+            if root is None:
+                self._has_room = False
+                return
+            async with deletion.noting_untidy(refs, [*editor.stored, *editor.replaced]):
+                await keys.write_in_lanes(
+                    refs, ((keys.PUBLISHED + it, b"") for it in editor.stored), fence.guard()
+                )
+                await self._swap(guard, Stored(root))
+                self._root, self._recent = root, {}
+                await deletion.delete(self._engine, sorted(set(editor.replaced) - set(editor.stored)))
+
+    async def _swap(self, guard: Mapping[str, int], stored: Stored | None) -> None:
+        """A try that arrives late fails. One whose reply was lost counts."""
+        refs, value = self._engine.refs, encode(stored, order="sorted") if stored else None
+        revision = await refs.commit({**guard, keys.COUNTS: self._revision}, {keys.COUNTS: value})
+        revision = revision or await keys.swap(refs, {**guard, keys.COUNTS: value or 0}, {keys.COUNTS: value})
+        self._revision = revision if value else 0
+
+
+def _number(value: bytes | None) -> int:
+    return decode(value, type=int) if value else 0
+
+
+@contextmanager
+def _whole() -> Iterator[None]:
+    try:
+        yield
+    except Lost as error:
+        raise Miscounted(f"a part of the counts is lost: {error}") from error
+
+
+# ------------------------------------------------------------------------------------------------------------
+# For each pack and segment, how many packs link to it. So a full collection reads only new packs, and garbage.
 
 # The keys of the counts. docs/reference/format.md describes them.
 _PACK, _SEGMENT = "p", "s"
@@ -83,8 +219,8 @@ class Tally:
 
     async def doubt_old_epochs(self, before: int) -> None:
         """Any may have garbage if the counts are new, or if a machine may have come with an old disk."""
-        if await self.counts.get([_MACHINES]) != [machines := await untidy.machines(self._engine)]:
-            await untidy.note(self._engine.refs, range(1, before), untidy.DOUBT)
+        if await self.counts.get([_MACHINES]) != [machines := await deletion.machines_stamp(self._engine)]:
+            await deletion.note_untidy(self._engine.refs, range(1, before), deletion.DOUBT)
             self.counts.update({_MACHINES: machines})
 
     async def count(self, before: int, heads: Collection[str]) -> None:
@@ -97,7 +233,7 @@ class Tally:
             e: set(its) for e, its in groupby(sorted(h for h in heads if epoch_of(h) >= first), epoch_of)
         }
         async with aclosing(
-            links.of_epochs(self._engine, self._tracer.objects, range(first, before))
+            mark.of_epochs(self._engine, self._tracer.objects, range(first, before))
         ) as epochs:
             async for epoch in epochs:
                 number = epoch.published.epoch
@@ -155,14 +291,14 @@ class Tally:
         return {name for name, *found in zip(names, ledgers, packs, strict=True) if max(found) > 0}
 
     async def _count_epoch(
-        self, epoch: links.Epoch, heads: set[str], before: int, changes: Counter[str]
+        self, epoch: mark.Epoch, heads: set[str], before: int, changes: Counter[str]
     ) -> int:
         published, listed, found = epoch.published, epoch.published.packs(), epoch.links
         self._ledgers.put(published.epoch, published.pack_hashes, len(published.pack_hashes) + 100)
         known = {name: linked for name, linked in found.items() if linked}
         packs, unlisted = sorted(listed - (found.keys() - known.keys())), sorted(heads - listed)
         if len(packs) < len(listed) and not self.counts.is_new:  # A collection died before it saved.
-            await untidy.note(self._engine.refs, [published.epoch])
+            await deletion.note_untidy(self._engine.refs, [published.epoch])
         changes.subtract([_PACK + name for name in packs])
         changes.update(_PACK + name for name in unlisted)
         await self._count_links(packs + unlisted, before, changes, known)
@@ -188,7 +324,7 @@ class Tally:
 
     async def _listed(self, epoch: int) -> bytes:
         async def read() -> tuple[bytes, int]:
-            hashes = (await anext(ledger.read(self._engine, [epoch]))).pack_hashes
+            hashes = (await anext(epochs.read_ledgers(self._engine, [epoch]))).pack_hashes
             return hashes, len(hashes) + 100
 
         return await self._ledgers.load(epoch, read)
@@ -218,7 +354,7 @@ class Tally:
         return {name: Linked.by(name, commits) for name, commits in (await self._tracer.read(names)).items()}
 
     async def _segment_links(self, packs: Collection[Linked]) -> list[str]:
-        await links.add_parts(self._engine, packs)
+        await mark.add_parts(self._engine, packs)
         return [_segment(number) for linked in packs for number in (*linked.segments, *(linked.parts or ()))]
 
     async def _hold(self, wave: list[Linked], held: set[str]) -> None:

@@ -7,7 +7,7 @@ from typing import NamedTuple
 import pyarrow as pa
 
 from hedgerow.api.outcomes import Commit, RefOutcome
-from hedgerow.collect import keys, ledger, logparts, mark
+from hedgerow.collect import epochs, keys, logparts, mark
 from hedgerow.engine.core import Engine
 from hedgerow.errors import Unavailable
 from hedgerow.format import pack, records
@@ -95,7 +95,7 @@ class _Epoch:
         found = [self._commits.get(pack.pointer(name, at)) for at in range(max(1, self._lengths[name]))]
         packs = self._tree_packs | self._reverted[name]
         if None in found:
-            async for published in ledger.read(self._engine, range(1, self.number + 1)):
+            async for published in epochs.read_ledgers(self._engine, range(1, self.number + 1)):
                 packs |= published.packs()
         gone = await self._engine.read_settled([records.GONE + each for each in packs])
         kept = [each for each, note in zip(packs, gone, strict=True) if note is None]

@@ -12,7 +12,7 @@ from typing import Any
 import numpy as np
 
 from hedgerow.corpus.model import BadRow
-from hedgerow.util import giving_up
+from hedgerow.util import threads
 
 # ------------------------------------------------------------------------------------------------------------
 # FFmpeg's decoders, for the audio that libsndfile does not open, or whose length it only estimates.
@@ -35,7 +35,7 @@ def packets(source: str | bytes) -> Generator[Any, None, None]:
             with av.open(_Nameless(file), "r", options=_OPTIONS) as container:
                 for stream in container.streams.audio[:1]:
                     for packet in container.demux(stream) if stream.codec_context else ():
-                        giving_up.require_wanted()
+                        threads.require_wanted()
                         yield packet
         except av.FFmpegError as error:
             raise BadRow(f"its audio cannot be decoded ({error.strerror})") from None
@@ -93,7 +93,7 @@ def retimed(data: bytes) -> bytes:
                 (old.streams.audio[0].codec_context.extradata or b"")[10:12], "little"
             )  # the delay
             for packet in (each for each in old.demux(audio=0) if each.size):
-                giving_up.require_wanted()
+                threads.require_wanted()
                 packet.stream, packet.pts, packet.dts = stream, at, at
                 at += packet.duration or 0
                 new.mux(packet)

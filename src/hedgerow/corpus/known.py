@@ -30,7 +30,7 @@ from hedgerow.corpus.outside import Bounds
 from hedgerow.corpus.payloads import digests, shape_of
 from hedgerow.corpus.times import span_columns, start_column, start_of, states_its_unit
 from hedgerow.errors import InvalidInput
-from hedgerow.format import recordings
+from hedgerow.format import segment
 from hedgerow.format.claims import I64, joined
 
 _TIMES = re.compile(r"@(\d+(?:\.\d+)?(?:e-\d+)?)(?:\+(\d+(?:\.\d+)?(?:e-\d+)?))?$")
@@ -393,7 +393,7 @@ def _suffixes(*files: object) -> Iterator[str]:
 def _recordings(parts: Iterable[_Names]) -> I64:
     """The hashes of the recordings that their twins may name, with an audio suffix or without."""
     paths = {names.prefix + path for names in parts for path in names.paths}
-    return recordings.hashes(path + suffix for path in paths for suffix in ("", ".wav"))
+    return segment.recording_hashes(path + suffix for path in paths for suffix in ("", ".wav"))
 
 
 def _as_before(audio: Audio, is_sound: bool) -> Segment | None:

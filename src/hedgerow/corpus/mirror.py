@@ -22,7 +22,7 @@ from hedgerow.corpus import versions
 from hedgerow.corpus.lookup import Lookup
 from hedgerow.corpus.model import BadRow
 from hedgerow.corpus.names import is_audio_file
-from hedgerow.format.links import stays_inside
+from hedgerow.format.payloads import stays_inside
 
 _PAGE = 1000
 _NO_PATH = errno.ENAMETOOLONG, errno.EISDIR, errno.ENOTDIR, errno.EEXIST, errno.ENOENT

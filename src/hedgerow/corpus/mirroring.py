@@ -24,7 +24,7 @@ from hedgerow.corpus.mirror import Mirror, get
 from hedgerow.corpus.model import Options
 from hedgerow.corpus.names import is_audio_file
 from hedgerow.errors import InvalidInput, NotFound
-from hedgerow.format.links import stays_inside
+from hedgerow.format.payloads import stays_inside
 from hedgerow.storage.mounts import disk_usage
 
 _AT_ONCE = 16

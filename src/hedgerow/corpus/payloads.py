@@ -41,7 +41,7 @@ from hedgerow.corpus.model import (
 )
 from hedgerow.corpus.names import is_audio_file
 from hedgerow.corpus.outside import Bounds
-from hedgerow.util import giving_up
+from hedgerow.util import threads
 from hedgerow.util.threads import Pool
 
 T = TypeVar("T")
@@ -64,7 +64,7 @@ def with_payloads(
     """Adds a `payload` column, and turns rows whose audio cannot be read into problems."""
     pending: deque[Future[_Piece] | Chunk] = deque()  # a chunk here has not been started
     rows_per_piece = 16
-    interest = giving_up.Interest()  # A copied context would hide that of the pool.
+    interest = threads.Interest()  # A copied context would hide that of the pool.
 
     def start_more() -> None:
         """Keeps the first `jobs` entries running. Ones that a remainder pushed back still count as held."""
@@ -114,7 +114,7 @@ def _load_piece(chunk: Chunk, bounds: Bounds, with_origins: bool, on_turn: bool 
     if payloads is None or any(bounds.hidden(audio, chunk.file) for audio in chunk.audio[: len(payloads)]):
         values, size = [], 0
         for row, audio in enumerate(chunk.audio):
-            giving_up.require_wanted()
+            threads.require_wanted()
             if not on_turn and _size(audio) > LARGE_BYTES:
                 break
             try:

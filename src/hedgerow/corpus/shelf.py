@@ -17,7 +17,7 @@ from contextvars import ContextVar
 from pathlib import Path
 
 from hedgerow.storage.mounts import disk_usage
-from hedgerow.util import giving_up
+from hedgerow.util import threads
 
 RECENT_FILES, RECENT_BYTES = 64, 1 << 30
 _WORTH_KEEPING_BYTES = 4 << 20
@@ -62,7 +62,7 @@ class Copy:
         try:
             with open(descriptor, "wb") as file:
                 for block in blocks:
-                    giving_up.require_wanted()
+                    threads.require_wanted()
                     file.write(block)
                 self.size = file.tell()
         except BaseException:

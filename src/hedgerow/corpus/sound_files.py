@@ -1,4 +1,6 @@
-"""libsndfile goes on after a read that fails, and may then take 16 bits for 8. Only `errno` shows that."""
+"""Opening audio with libsndfile so that a failed read raises. libsndfile itself goes on, and may then take
+16-bit samples for 8-bit ones. Only `errno` shows the failure.
+"""
 
 from __future__ import annotations
 

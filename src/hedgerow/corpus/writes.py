@@ -21,7 +21,7 @@ from hedgerow.client.admin import links
 from hedgerow.client.links import sources
 from hedgerow.client.links.fetching import READS_AT_ONCE
 from hedgerow.client.links.sources import SCHEME
-from hedgerow.client.op_ids import signed
+from hedgerow.client.session import signed
 from hedgerow.corpus import mirroring, shelf, versions
 from hedgerow.corpus.corpus import Corpus, PathLike, Renamed
 from hedgerow.corpus.corrections import (
@@ -41,8 +41,7 @@ from hedgerow.corpus.names import CLIP_ID_COLUMNS, DURATION_KEY, is_audio_file
 from hedgerow.corpus.paths import ids_of, other_ids, require_same_parts
 from hedgerow.corpus.payloads import with_payloads
 from hedgerow.errors import Conflict, InvalidInput, NotFound, SourceChanged
-from hedgerow.format.links import LINK, Link
-from hedgerow.format.payloads import KEY_BYTES
+from hedgerow.format.payloads import KEY_BYTES, LINK, Link
 from hedgerow.service.messages import ImportRows
 from hedgerow.util.threads import Pool
 

@@ -14,24 +14,21 @@ import pyarrow as pa
 from hedgerow.api.outcomes import Commit
 from hedgerow.engine.coordination.answers import Answers, MemoryBoard
 from hedgerow.engine.coordination.delegation import Delegates
-from hedgerow.engine.coordination.joining import Running
+from hedgerow.engine.coordination.lease import Running
 from hedgerow.engine.data.bundles import Bundles
 from hedgerow.engine.data.compacted import Compacted
-from hedgerow.engine.data.lookups import Lookups
 from hedgerow.engine.data.memo import Facts, Serials
-from hedgerow.engine.data.recall import Recall
+from hedgerow.engine.data.recall import Lookups, Recall
 from hedgerow.engine.data.segment_log import Fence, Log, Upstream
 from hedgerow.engine.data.segments import Segments
 from hedgerow.engine.data.sequencer import Sequencer
 from hedgerow.engine.data.times import Times
-from hedgerow.engine.graph.commits import Commits
-from hedgerow.engine.graph.packs import Packs
+from hedgerow.engine.graph.commits import Commits, Packs
 from hedgerow.engine.graph.version import Version
-from hedgerow.engine.identity import Identity, open_store
-from hedgerow.engine.incarnation import BoundRefs, Incarnation
+from hedgerow.engine.identity import BoundRefs, Identity, Incarnation, open_store
 from hedgerow.engine.landing.batch import Proposal
-from hedgerow.engine.landing.errands import Errands
 from hedgerow.engine.landing.queue import Queues
+from hedgerow.engine.landing.reservation import Errands
 from hedgerow.engine.sorted_tables import SortedTables
 from hedgerow.errors import Unavailable
 from hedgerow.format import records
@@ -125,7 +122,7 @@ class Engine:
     overlays: Cache[tuple[list[int], list[int]]] = field(default_factory=lambda: Cache(_WRITERS_REMEMBERED))
     """The segments of revisions that `known_reverts` has found in each."""
     landmarks: Cache[str] = field(default_factory=lambda: Cache(_LANDMARKS_REMEMBERED))
-    """What `lineage` has found behind the oldest line that a commit names."""
+    """What `descent` has found behind the oldest line that a commit names."""
     declared: Cache[bool] = field(default_factory=lambda: Cache(_DERIVATIONS_REMEMBERED))
     """The producers, keys and inputs that are known to be in a `Derived` record."""
     searches: Cache[object] = field(default_factory=lambda: Cache(_SEARCH_BYTES))

@@ -1,26 +1,90 @@
-"""Whether these refs and these objects belong together, and founding a store where there is neither.
-
-Writers stamp the refs now and then, and leave a mark of it among the objects. So a mark of another store, or one that
-the refs do not include, shows a mix-up. docs/operations/mix-ups.md has the cases.
-"""
+"""Whether these refs and these objects belong together, and keeping a process to the store that it opened."""
 
 import os
 import time
 from collections.abc import Mapping
 from dataclasses import dataclass, field
+from math import inf
 
 from msgspec.structs import replace
 
-from hedgerow.engine.incarnation import Incarnation
 from hedgerow.errors import Unavailable, WrongStore
 from hedgerow.format import VERSION, check_version, marks, pack, records
 from hedgerow.format.marks import HISTORY, History, Mark
 from hedgerow.format.records import Epoch, LogPart, Store, decode, encode, ref_in
+from hedgerow.storage.gathering import reread
 from hedgerow.storage.objects import Lagging, Objects, complete, epoch_of
-from hedgerow.storage.refs import LATEST, REIGN, Guard, Refs, prefix_end
+from hedgerow.storage.refs import LATEST, LEADER_TERM, Entry, Guard, Moved, Refs, prefix_end
+
+# ------------------------------------------------------------------------------------------------------------
+# Keeps what a process has prepared for one store, or one history of it, out of any other.
+#
+# A process remembers the secret, the log and much else from when it opened the store, and may be paused for any time.
+# So each of its reads also fetches the store's record, and each of its transactions is guarded by that record.
+
+
+class Incarnation(Store, frozen=True, array_like=True):
+    """The store's whole record."""
+
+    nonce: str = ""
+    """It is drawn again when a new history starts, and when a restore begins or ends."""
+
+    @property
+    def name(self) -> str:
+        return self.id + self.nonce
+
+    def next(self) -> "Incarnation":
+        return replace(self, nonce=os.urandom(8).hex())
+
+
+class Replaced(Unavailable):
+    def __init__(self) -> None:
+        super().__init__("the store has been restored or replaced since this process opened it")
+
+
+class BoundRefs:
+    """The refs of one incarnation. Once it has ended, every `commit` fails its guard, and every `get` raises.
+
+    A rise of the format's number also fails commits, until the next `get`.
+    """
+
+    def __init__(self, refs: Refs, record: bytes) -> None:
+        self._refs = refs
+        self.name = decode(record, type=Incarnation).name
+        self._record = record
+
+    async def get(self, *keys: str) -> list[Entry | None]:
+        try:
+            *found, stored = await reread(self._refs.get, *keys, records.STORE)
+        except Moved:
+            raise Replaced from None
+        if stored is None or stored.value != self._record:
+            if stored is None or decode(stored.value, type=Incarnation).name != self.name:
+                raise Replaced
+            check_version(decode(stored.value)[0])
+            self._record = stored.value
+        return found
+
+    async def scan(
+        self, start: str, end: str, limit: int, most_bytes: float = inf
+    ) -> list[tuple[str, Entry]]:
+        return await reread(self._refs.scan, start, end, limit, most_bytes)
+
+    async def commit(self, guards: Mapping[str, Guard], changes: Mapping[str, bytes | None]) -> int | None:
+        try:
+            return await self._refs.commit({**guards, records.STORE: self._record}, changes)
+        except Moved:
+            return None
+
+
+# ------------------------------------------------------------------------------------------------------------
+# Whether these refs and these objects belong together, and founding a store where there is neither.
+#
+# Writers stamp the refs now and then, and leave a mark of it among the objects. So a mark of another store, or one that
+# the refs do not include, shows a mix-up. docs/operations/mix-ups.md has the cases.
 
 UNFINISHED = "this is a backup that was never finished: run `hedgerow backup` again"
-_WITNESSES = 8
+_SAMPLED_KEYS = 8
 _NONCES_KEPT = 32
 _WATCHED_SECONDS = 10
 _SALVAGED = "the refs were salvaged, and may lack the last writes"
@@ -80,7 +144,7 @@ class Survey:
 
 async def read(refs: Refs, may_be_stale: bool = False) -> Identity | None:
     keys = records.STORE, HISTORY, records.EPOCH, records.LOG_END, records.ROLE
-    stored, history, epoch, end, noted, *quick = await refs.get(*keys, *[LATEST, REIGN] * may_be_stale)
+    stored, history, epoch, end, noted, *quick = await refs.get(*keys, *[LATEST, LEADER_TERM] * may_be_stale)
     if (role := noted.value.partition(b" ")[0] if noted else b"") == records.UNFINISHED:
         raise WrongStore(UNFINISHED)
     if stored is None:
@@ -128,7 +192,7 @@ async def survey(refs: Refs, objects: Objects, store: Store) -> Survey:
         strangers = [mark for mark in strangers if mark.store != store.id]
     has_stamp = any(mark.stamps and mark.store == store.id for mark in made)
     if not has_stamp and (strangers or not is_marked):
-        await _require_witness(refs, objects, identity, strangers)
+        await _require_sampled_object(refs, objects, identity, strangers)
     newer = "" if identity.revision or strangers else await _newer_unmarked(refs, objects)
     kept = history.kept or newer or (_describe(history.mark, strangers[0]) if strangers else "")
     return Survey(identity, listed, strangers, kept, bool(newer) or (has_stamp and not is_marked))
@@ -140,9 +204,11 @@ def _last_marks(history: History) -> list[Mark]:
     return [last, *(last._replace(stamps=last.stamps - 1, nonce=nonce) for nonce in history.nonces[:1])]
 
 
-async def _require_witness(refs: Refs, objects: Objects, identity: Identity, strangers: list[Mark]) -> None:
+async def _require_sampled_object(
+    refs: Refs, objects: Objects, identity: Identity, strangers: list[Mark]
+) -> None:
     """With no mark to go by, the objects that the refs name must speak for the rest."""
-    verdict = await _holds_any(objects, await _witnesses(refs))
+    verdict = await _holds_any(objects, await _sampled_objects(refs))
     if verdict is False or (verdict is None and (identity.revision or strangers)):
         whose = f"those of store {strangers[0].store}" if strangers else "missing, or another store's"
         raise WrongStore(
@@ -267,14 +333,14 @@ async def any_object(objects: Objects) -> str | None:
     return None
 
 
-async def _witnesses(refs: Refs) -> list[str]:
+async def _sampled_objects(refs: Refs) -> list[str]:
     """Some objects that the refs name."""
     (epoch,) = await refs.get(records.EPOCH)
     names = [table.root for table in decode(epoch.value, type=Epoch).parked] if epoch else []
-    for _, entry in await refs.scan(records.REF, prefix_end(records.REF), _WITNESSES):
+    for _, entry in await refs.scan(records.REF, prefix_end(records.REF), _SAMPLED_KEYS):
         if ref := ref_in(entry):
             names.append(pack.split(ref.head)[0])
-    for _, entry in await refs.scan(records.LOG, prefix_end(records.LOG), _WITNESSES):
+    for _, entry in await refs.scan(records.LOG, prefix_end(records.LOG), _SAMPLED_KEYS):
         held = decode(entry.value, type=LogPart).entries
         names += [held] if isinstance(held, str) else [each.object for each in held if each][:1]
     return names
@@ -296,7 +362,7 @@ async def _newer_unmarked(refs: Refs, objects: Objects) -> str:
     """What shows, with no mark to go by, that the objects are newer than the refs."""
     epochs = await objects.epochs()
     identity = await read(refs)
-    known = identity.progress[0] if identity and await _witnesses(refs) else 0
+    known = identity.progress[0] if identity and await _sampled_objects(refs) else 0
     for epoch in reversed(epochs):
         if epoch > known and (names := await objects.names(epoch)):
             return f"the refs are older than the objects beside them, such as {min(names)}"

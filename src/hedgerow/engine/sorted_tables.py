@@ -9,8 +9,8 @@ import msgspec
 import xxhash
 
 from hedgerow.format.records import SortedTable, decode, encode
+from hedgerow.storage.gathering import reread
 from hedgerow.storage.objects import Absent, Objects, object_name
-from hedgerow.storage.rereading import reread
 from hedgerow.util.tasks import Cache, map_limited
 
 Pairs: TypeAlias = list[tuple[str, bytes]]

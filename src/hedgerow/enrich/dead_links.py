@@ -1,4 +1,6 @@
-"""Samples whose linked audio some workers could not read. Those may only lack a mount, so each other one gets a try."""
+"""Tracking the samples whose linked audio some workers could not read. Those workers may only lack a mount, so
+each of the others gets a try.
+"""
 
 from collections.abc import Iterator
 from typing import NamedTuple

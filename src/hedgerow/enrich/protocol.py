@@ -270,7 +270,7 @@ class ReadGaps(Request[Gaps], frozen=True, omit_defaults=True):
     columns: list[str]
     most_bytes: int = MAX_WRITE_BYTES
     takes_plan: bool = False
-    """See `service.ranges`."""
+    """See `service.audio`."""
 
 
 class CountFilled(Request[int], frozen=True):

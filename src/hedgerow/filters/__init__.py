@@ -17,7 +17,7 @@ from contextlib import suppress
 from typing import TYPE_CHECKING, TypeAlias, TypeVar
 
 from hedgerow.errors import InvalidInput
-from hedgerow.util.stacks import on_a_large_stack
+from hedgerow.util.threads import on_a_large_stack
 
 if TYPE_CHECKING:
     from pyarrow.compute import Expression

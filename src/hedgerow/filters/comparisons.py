@@ -1,18 +1,24 @@
-"""Comparing a column with values, which are first fitted to its type. `==` and `isin` share one fitting.
-
-A number is rounded for a column of floats, as it would be to store it. For any other column it is compared exactly.
-Only a comparison of two columns repeats their expressions, which multiplies a filter's cost at each level.
-"""
+"""Comparing a column with values, which are first fitted to its type, and hashing it into buckets."""
 
 import math
 from contextlib import suppress
 from decimal import Decimal
+from itertools import repeat
 from typing import Any, TypeAlias
 
 import numpy as np
 import pyarrow as pa
 import pyarrow.compute as pc
 from pyarrow import types
+from xxhash import xxh64_intdigest
+
+from hedgerow.errors import InvalidInput
+
+# ------------------------------------------------------------------------------------------------------------
+# Comparing a column with values, which are first fitted to its type. `==` and `isin` share one fitting.
+#
+# A number is rounded for a column of floats, as it would be to store it. For any other column it is compared exactly.
+# Only a comparison of two columns repeats their expressions, which multiplies a filter's cost at each level.
 
 MIRRORED = {
     "equal": "equal",
@@ -230,3 +236,81 @@ def _tick(type: pa.DataType) -> int:
 def whole(type: pa.DataType) -> pa.DataType:
     """The integers that can hold its bits."""
     return pa.int32() if type.bit_width <= 32 else pa.int64()
+
+
+# ------------------------------------------------------------------------------------------------------------
+# Keeps Arrow within its table of powers of ten, which it reads unchecked when it rescales a decimal.
+
+_DIGITS = {32: 9, 64: 18, 128: 38, 256: 76}
+"""For each width, the largest power in its table."""
+
+
+def require_usual_scale(type: pa.DataType) -> None:
+    if types.is_decimal(type) and abs(type.scale) > _DIGITS[256]:
+        raise InvalidInput(f"where cannot compute with {type}: its scale is beyond {_DIGITS[256]}")
+
+
+def require_near_scales(old: pa.DataType, new: pa.DataType) -> None:
+    """Of a cast. Any other type has the scale 0."""
+    widths = [each.bit_width for each in (old, new) if types.is_decimal(each)]
+    if widths and not (types.is_floating(old) or types.is_floating(new) or is_text(new)):
+        most = _DIGITS[max(widths)]
+        if abs(getattr(old, "scale", 0) - getattr(new, "scale", 0)) > most:
+            raise InvalidInput(f"where cannot cast {old} to {new}: their scales are over {most} apart")
+
+
+def readable(text: pc.Expression, type: pa.DataType) -> pc.Expression:
+    """With words in the place of each number that Arrow cannot safely read as this type. The cast refuses those.
+
+    It has `text` twice.
+    """
+    most = _DIGITS[type.bit_width] + min(type.scale, 0)
+    half = most // 2
+    exponents = "|".join(map(str, range(half + 1)))
+    number = rf"[+-]?0*\.?((\d\.?){{0,{most}}}|(\d\.?){{0,{half}}}[eE][+-]?0*({exponents}))"
+    words = f"a number with over {most} digits, or with an exponent and over {half} of either"
+    text = text.cast(pa.binary())
+    is_safe = pc.match_substring_regex(text, rf"^({number}|\D*)$")
+    return call("if_else", is_safe, text, pc.scalar(words.encode()))
+
+
+# ------------------------------------------------------------------------------------------------------------
+# `bucket(column, n, seed)`: the XXH64 of a value's bytes, modulo n. Users' splits rest on it, so it never changes.
+
+FUNCTION = "hedgerow_bucket"
+ARITY = 3
+_LIMIT = 1 << 63
+_USAGE = "bucket(column, n, seed=0) takes whole numbers, n from 1 and seed from 0, both below 2**63"
+
+
+def of(column: pc.Expression, n: object, seed: object) -> pc.Expression:
+    if not (type(n) is int and type(seed) is int and 0 < n < _LIMIT and 0 <= seed < _LIMIT):
+        raise InvalidInput(f"where: {_USAGE}")
+    return call(FUNCTION, column, pc.scalar(n), pc.scalar(seed))
+
+
+def as_bytes(column: pc.Expression, type: pa.DataType, shown: str) -> pc.Expression:
+    """What is hashed. An integer counts as its decimal text."""
+    if pa.types.is_integer(type):
+        return column.cast(pa.string()).cast(pa.binary())
+    if is_text(type) or pa.types.is_null(type):
+        return column.cast(pa.binary())
+    raise InvalidInput(f"where: bucket takes text, bytes or integers, not {shown}")
+
+
+def _buckets(_: object, values: pa.Array, *numbers: pa.Scalar | pa.Array) -> pa.Array:
+    # Where the values are one constant too, Arrow gives all three as arrays of one.
+    n, seed = ((each if isinstance(each, pa.Scalar) else each[0]).as_py() for each in numbers)
+    coded = values.dictionary_encode()  # A speaker or a language has many rows.
+    distinct = coded.dictionary.to_numpy(zero_copy_only=False)
+    hashes = np.fromiter(map(xxh64_intdigest, distinct, repeat(seed)), np.uint64, len(distinct))
+    return pa.array((hashes % np.uint64(n)).view(np.int64)).take(coded.indices)
+
+
+pc.register_scalar_function(
+    _buckets,
+    FUNCTION,
+    {"summary": "The XXH64 of bytes, modulo n.", "description": _USAGE},
+    {"value": pa.binary(), "n": pa.int64(), "seed": pa.int64()},
+    pa.int64(),
+)

@@ -3,25 +3,135 @@
 Left to itself, Arrow fits a column to a value: it widens a stored 0.9, and makes float32 of integers that do not fit.
 """
 
+import re
+from collections.abc import Iterator
 from contextlib import suppress
+from dataclasses import dataclass
 from typing import NamedTuple
 from uuid import UUID
 
+import numpy as np
 import pyarrow as pa
 import pyarrow.compute as pc
 from pyarrow import types
 
 from hedgerow import values
 from hedgerow.errors import InvalidInput, NotFound
-from hedgerow.filters import buckets, comparisons, decimals, steps
+from hedgerow.filters import comparisons, steps
 from hedgerow.filters.comparisons import MIRRORED, Clash, call
-from hedgerow.filters.cost import Cost, pattern_size
 from hedgerow.filters.terms import Call, Term
+from hedgerow.format.claims import I64
+
+# ------------------------------------------------------------------------------------------------------------
+# What a filter may cost at worst, in nanoseconds or so, and the slices of rows that keep each step of work short.
+#
+# Arrow cannot be interrupted, and keeps every operand until its call ends. So it is given little at a time.
+
+MAX_PATTERN_SIZE = 1 << 14
+MAX_CONSTANT_BYTES = 64 << 20
+_SLICE_COST = 1 << 28
+_MAX_ROW_COST = 1 << 33
+_MAX_COPIED_BYTES = 256 << 20
+_FREE_COPIES = 2
+_CALL_COST, _BYTE_COST, _PATTERN_COST = 32, 4, 16
+_SPELLED_BYTES = 32
+"""About what a number or a time takes, if it is cast to text."""
+_UNICODE_CLASS_SIZE = 20
+_PIECES = re.compile(
+    r"(?P<nothing>\(\?[-imsU]*\)|\\Q\\E)|\\Q(?P<quoted>.*?)(?:\\E|\Z)|\\[pPx]\{\^?\w*\}|\\."
+    r"|\[\^?+\]?+(?:\[:\^?\w+:\]|\\.|[^]\\])*+\]|\{(?P<counts>[0-9,]+)\}|.",
+    re.DOTALL,
+)
+
+
+@dataclass
+class Cost:
+    calls: int = 0
+    passes: int = 0
+    """How many times text, bytes or lists are read through."""
+    copies: int = 0
+    """The most such values that are computed and held at once."""
+    pattern_size: int = 0
+    constant_bytes: int = 0
+    """Of the constants that calls have been given."""
+
+    def check(self) -> None:
+        if self.pattern_size > MAX_PATTERN_SIZE:
+            raise InvalidInput(
+                f"where may have patterns of {MAX_PATTERN_SIZE:,} characters in all, with repeats written out"
+            )
+        if self.constant_bytes > MAX_CONSTANT_BYTES:
+            raise InvalidInput(f"where may compute with {MAX_CONSTANT_BYTES:,} bytes of constants")
+
+    def has_long_steps(self, table: pa.Table) -> bool:
+        """Whether one row alone costs more than a slice should."""
+        return not self._is_one_slice(table) and bool(self._row_costs(table).max(initial=0) > _SLICE_COST)
+
+    def slices(self, table: pa.Table) -> Iterator[pa.Table]:
+        if self._is_one_slice(table):
+            yield table
+            return
+        totals, start = np.cumsum(self._row_costs(table)), 0
+        while start < len(table):
+            spent = totals[start - 1] if start else 0
+            stop = max(int(totals.searchsorted(spent + _SLICE_COST, "right")), start + 1)
+            yield table.slice(start, stop - start)
+            start = stop
+
+    @property
+    def _per_byte(self) -> int:
+        return _BYTE_COST * self.passes + _PATTERN_COST * self.pattern_size
+
+    @property
+    def _per_row(self) -> int:
+        return _CALL_COST * self.calls + _SPELLED_BYTES * self._per_byte
+
+    def _is_one_slice(self, table: pa.Table) -> bool:
+        cost: int = self._per_row * len(table) + self._per_byte * table.get_total_buffer_size()
+        return cost <= _SLICE_COST
+
+    def _row_costs(self, table: pa.Table) -> I64:
+        per_byte = self._per_byte
+        sizes = np.zeros(len(table), np.int64)
+        for column in table.columns:
+            if per_byte and values.varies(column.type):
+                sizes += values.row_bytes(column)
+        largest = int(sizes.max(initial=0))
+        if largest * per_byte > _MAX_ROW_COST or largest * (self.copies - _FREE_COPIES) > _MAX_COPIED_BYTES:
+            raise InvalidInput(
+                f"where does too much with a row of {largest:,} bytes: use shorter patterns and fewer conversions"
+            )
+        return sizes * per_byte + self._per_row
+
+
+def pattern_size(regex: str) -> int:
+    """Its length with counted repeats written out. RE2 may take time in proportion to that for each byte of text."""
+    groups, last = [0], 0
+    for piece in _PIECES.finditer(regex):
+        if piece["nothing"]:  # A repeat after it is of what came before.
+            continue
+        if piece[0] == "(":
+            groups.append(last := 0)
+        elif piece["counts"]:
+            times = max(int(count[:5] or 1) for count in piece["counts"].split(","))
+            groups[-1] += last * max(times - 1, 0) + 1
+            last *= max(times, 1)
+        else:
+            if piece[0] == ")" and len(groups) > 1:
+                last = groups.pop()
+            else:
+                last = len(piece["quoted"] or ".") + _UNICODE_CLASS_SIZE * piece[0].lower().count("\\p")
+            groups[-1] += last
+    return sum(groups)
+
+
+# ------------------------------------------------------------------------------------------------------------
+# A filter fitted to the types of its columns: the expression that Arrow is given, and what it may cost.
 
 _TESTS = {
     *MIRRORED,
     *steps.MATCHING,
-    buckets.FUNCTION,
+    comparisons.FUNCTION,
     "is_in",
     "is_null",
     "is_valid",
@@ -123,7 +233,7 @@ def _plain(array: pa.Array) -> pa.Array:
 
 
 def _charge(cost: Cost, term: Call, operands: list[_Operand]) -> None:
-    cost.calls += _CALLS_A_BUCKET if term.function == buckets.FUNCTION else 1
+    cost.calls += _CALLS_A_BUCKET if term.function == comparisons.FUNCTION else 1
     cost.constant_bytes += sum(each.value.nbytes for each in operands if each.value is not None)
     if term.function not in _GLANCES:
         cost.passes += any(_is_long(each.type) for each in operands)
@@ -148,10 +258,10 @@ def _apply(term: Call, operands: list[_Operand]) -> _Operand:
         tested = " and ".join(map(str, operands))
         raise InvalidInput(f"where has a test of {tested} that names no column. {_HOW_TO_NAME}")
     for each in operands if name not in _GLANCES else ():
-        decimals.require_usual_scale(each.type)
+        comparisons.require_usual_scale(each.type)
     if name == "cast" and term.options:
         operands = [_castable(operands[0], term.options["to_type"].type)]
-    if name == buckets.FUNCTION:
+    if name == comparisons.FUNCTION:
         return _bucket(*operands)
     column = varying[0].column if varying else None
     if len(varying) == 1 and (test := _test(term, operands, varying[0])) is not None:
@@ -184,17 +294,17 @@ def _apply(term: Call, operands: list[_Operand]) -> _Operand:
 
 def _bucket(hashed: _Operand, *numbers: _Operand) -> _Operand:
     n, seed = (it.value[0].as_py() if it.value and it.type == pa.int64() else None for it in numbers)
-    expression = buckets.of(buckets.as_bytes(hashed.expression, hashed.type, str(hashed)), n, seed)
+    expression = comparisons.of(comparisons.as_bytes(hashed.expression, hashed.type, str(hashed)), n, seed)
     return _Operand(expression, pa.int64(), hashed.column, repeats=hashed.repeats)
 
 
 def _castable(operand: _Operand, type: pa.DataType) -> _Operand:
-    decimals.require_near_scales(operand.type, type)
+    comparisons.require_near_scales(operand.type, type)
     if not (comparisons.is_text(operand.type) and types.is_decimal(type)):
         return operand
     if (repeats := 2 * operand.repeats) > _MOST_REPEATS:
         raise InvalidInput("where has too many casts of text to a decimal within each other")
-    return operand._replace(expression=decimals.readable(operand.expression, type), repeats=repeats)
+    return operand._replace(expression=comparisons.readable(operand.expression, type), repeats=repeats)
 
 
 def _test(term: Call, operands: list[_Operand], tested: _Operand) -> pc.Expression | None:

@@ -13,7 +13,7 @@ import pyarrow as pa
 import pyarrow.compute as pc
 
 from hedgerow.errors import InvalidInput
-from hedgerow.filters import buckets
+from hedgerow.filters import comparisons
 from hedgerow.filters.comparisons import BINARIES, UNKNOWN, call, whole
 from hedgerow.values import as_decimal
 
@@ -29,7 +29,7 @@ MATCHING = "starts_with", "ends_with", "match_substring", "match_substring_regex
 FUNCTIONS: dict[str, Any] = (
     dict.fromkeys(_PLAIN.split())
     | dict.fromkeys(MATCHING, pc.MatchSubstringOptions)
-    | {"is_null": pc.NullOptions, "if_else": None, buckets.FUNCTION: None}
+    | {"is_null": pc.NullOptions, "if_else": None, comparisons.FUNCTION: None}
 )
 """Each with the class of its options."""
 
@@ -139,7 +139,7 @@ def decode(encoded: bytes) -> pc.Expression:
 
 def arity(function: str) -> int:
     """Arrow does not tell that of a function in Python."""
-    return buckets.ARITY if function == buckets.FUNCTION else int(pc.get_function(function).arity)
+    return comparisons.ARITY if function == comparisons.FUNCTION else int(pc.get_function(function).arity)
 
 
 def in_order(encoded: bytes) -> bytes:

@@ -13,7 +13,7 @@ import pyarrow as pa
 import pyarrow.compute as pc
 
 from hedgerow.errors import InvalidInput
-from hedgerow.filters import buckets
+from hedgerow.filters import comparisons
 from hedgerow.filters.steps import MAX_STEPS
 
 MAX_CHARACTERS = 1 << 17
@@ -130,7 +130,7 @@ def _expression(node: ast.expr) -> pc.Expression:
 
 
 def _bucket(column: ast.expr, n: ast.expr, seed: ast.expr | None = None) -> pc.Expression:
-    return buckets.of(_expression(column), _literal(n), _literal(seed) if seed else 0)
+    return comparisons.of(_expression(column), _literal(n), _literal(seed) if seed else 0)
 
 
 def _comparison(left: ast.expr, op: ast.cmpop, right: ast.expr) -> pc.Expression:

@@ -17,10 +17,11 @@ import pyarrow as pa
 import hedgerow.service.handlers  # noqa: F401
 from hedgerow.api.request import Request
 from hedgerow.backup.protocol import BeginRestore
-from hedgerow.engine.incarnation import Replaced
+from hedgerow.engine.identity import Replaced
 from hedgerow.errors import Unauthorized, Unavailable
 from hedgerow.folder import ballast
 from hedgerow.folder.opening import OpenFolder
+from hedgerow.service.audio import HoldUpload, PutPart
 from hedgerow.service.errands import serve_with_help
 from hedgerow.service.messages import (
     AcceptRefs,
@@ -31,7 +32,6 @@ from hedgerow.service.messages import (
     DeleteBranches,
     Operation,
 )
-from hedgerow.service.uploads import HoldUpload, PutPart
 from hedgerow.storage import stalls
 from hedgerow.storage.mounts import may_write
 from hedgerow.util.tasks import abandon, spawn

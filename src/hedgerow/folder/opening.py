@@ -16,8 +16,7 @@ from hedgerow.collect.routine import Collector
 from hedgerow.engine import identity
 from hedgerow.engine.core import Engine
 from hedgerow.engine.data.segment_log import Log
-from hedgerow.engine.identity import Identity
-from hedgerow.engine.incarnation import Replaced
+from hedgerow.engine.identity import Identity, Replaced
 from hedgerow.engine.reading.bundler import Bundler
 from hedgerow.errors import InvalidInput, Unavailable, WrongStore
 from hedgerow.folder.ballast import BallastedObjects
@@ -107,7 +106,7 @@ class OpenFolder:
                 raise WrongStore(f"{identity.advice(found.kept)}. Look for a newer refs.sqlite, or its -wal")
             engine = await Engine.open(refs, objects, CACHE_BYTES, index)
             # It would save a millisecond, but keep `gc` from freeing much here. See journal/riding-packs.md.
-            engine.commits.packs.may_ride = False
+            engine.commits.packs.may_inline = False
         except WrongStore as error:
             await refs.close()  # The operator is about to move these files.
             raise WrongStore(f"{path}: {error}") from None

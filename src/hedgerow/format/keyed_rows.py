@@ -14,8 +14,7 @@ import pyarrow as pa
 from hedgerow import values
 from hedgerow.errors import InvalidInput
 from hedgerow.format import payloads
-from hedgerow.format.links import LINK
-from hedgerow.format.payloads import KEY_BYTES, LARGE_BYTES, Hash
+from hedgerow.format.payloads import KEY_BYTES, LARGE_BYTES, LINK, Hash
 
 _WHOLE, _KEYED = b"\0", b"\1"
 

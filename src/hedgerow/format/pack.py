@@ -14,8 +14,7 @@ import pyarrow as pa
 from msgspec.structs import replace
 
 from hedgerow.format import VERSION, check_version, states
-from hedgerow.format.change import Plan
-from hedgerow.format.detaches import Detached
+from hedgerow.format.change import Detached, Plan
 from hedgerow.format.notes import Notes, from_text
 from hedgerow.storage.objects import NAME_LENGTH, Bytes
 

@@ -77,7 +77,7 @@ REF = "ref/"
 """A `Ref` or a `TOMBSTONE`. An absent one may be parked, so read them through `engine.operations.directory`."""
 TOMBSTONE = b""
 PACK = "pack/"
-"""The bytes of a small pack, until it is an object. Read packs through `engine.graph.packs`."""
+"""The bytes of a small pack, until it is an object. Read packs through `engine.graph.commits`."""
 HEAD_PACK = "head-pack/"
 """It is never written. To a quick read of it and a name, a leader gives the `PACK` at that ref's head, if any."""
 MERGED = "merged/"
@@ -87,7 +87,7 @@ LOG_WAITING = "log-waiting"
 """Entries that a process has handed in, for the next that appends. See `engine.data.sequencer`."""
 LOG = "log/"
 LAST_REMOVAL, LAST_RIVAL_WRITE = "last/removal", "last/rival-write"
-"""Only their revisions matter. See `engine.drafting.landing_order`."""
+"""Only their revisions matter. See `engine.drafting.staging`."""
 CONDEMNED = "doubt/"
 """For each pack or part that the collector believes unreachable, until it is sure. That of a pack is empty."""
 UPLOAD = "upload/"
@@ -95,7 +95,7 @@ UPLOAD = "upload/"
 LEASE = "lease/"
 """For each slow operation, the oldest epoch that it wants kept open."""
 BARRED = "barred/"
-"""An empty value for a call that was refused and has no outcome. See `engine.operations.barring`."""
+"""An empty value for a call that was refused and has no outcome. See `engine.operations.operation`."""
 UNHELD = "unheld/"
 """For a line that was deleted by force since the last full collection, or a day of uploads, when that was."""
 STOPPED = "enrich/stopped/"
@@ -198,7 +198,7 @@ class Ref(msgspec.Struct, frozen=True, array_like=True):
     polled: datetime | None = None
     """Only formats 4 and 5 use it."""
     sealed: datetime | None = None
-    """Every commit that has landed since is stamped later than this. See `engine.reading.sealing`."""
+    """Every commit that has landed since is stamped later than this. See `engine.reading.search`."""
 
 
 class OpRecord(msgspec.Struct, frozen=True, array_like=True):
@@ -222,7 +222,7 @@ class LogPart(msgspec.Struct, frozen=True, array_like=True, omit_defaults=True):
     entries: list[Segment | None] | str
     """The entries, or the name of an object that holds their list."""
     pages: bytes = b""
-    """Those of that object. See `engine.data.log_pages`."""
+    """Those of that object. See `engine.data.segment_log`."""
 
 
 def request_hash(kind: str, arguments: Mapping[str, object], data_digest: str = "") -> bytes:

@@ -15,8 +15,17 @@ from blake3 import blake3
 from xxhash import xxh3_64_intdigest, xxh3_128_digest
 
 from hedgerow import values
-from hedgerow.format import VERSION, check_version, links, payloads, recordings
-from hedgerow.format.claims import I64, POSITION_BITS, SLOTS, Claims, encode_words, pack_claims
+from hedgerow.format import VERSION, check_version, payloads
+from hedgerow.format.claims import (
+    I64,
+    POSITION_BITS,
+    SLOTS,
+    Claims,
+    among,
+    distinct,
+    encode_words,
+    pack_claims,
+)
 from hedgerow.format.derivations import Derivation
 from hedgerow.format.payloads import APART
 from hedgerow.storage.naming import SALT_BYTES, named
@@ -261,7 +270,7 @@ def encode(
     has_links = False
     if APART in columns:
         keys, holders = tuple(key for key in keys if key != APART), payloads.parts_named(columns[APART])
-        has_links = bool(links.among(columns[APART]))
+        has_links = bool(payloads.links_among(columns[APART]))
         columns = {name: array for name, array in columns.items() if holders or has_links or name != APART}
     # The random bytes give each attempt its own object, so no two writers ever share one.
     parts: list[Bytes] = [_START.pack(_MAGIC, made_at, nonce or os.urandom(NONCE_BYTES)), *chunks]
@@ -309,7 +318,7 @@ def encode(
         token=op_id if nonce else "",
         is_derived=derivation is not None,
         has_links=has_links,
-        recordings=recordings.listed(columns["id"]) if producer is None else None,
+        recordings=listed_recordings(columns["id"]) if producer is None else None,
     )
     return Encoded(segment, data, packed)
 
@@ -360,3 +369,54 @@ def _slot_sums(packed: Bytes, bounds: list[int]) -> list[int]:
 
 
 _sum: Callable[[Bytes], int] = xxh3_64_intdigest
+
+
+# ------------------------------------------------------------------------------------------------------------
+# The recordings that a segment's ids name, as `talks/a.wav@1.5+2.0` names `a`.
+#
+# The index finds only whole ids, so a segment's entry lists these, and a search for one recording's parts skips the
+# other segments. See `journal/finding-the-parts-of-a-recording.md`.
+
+RECORDING_HASH = np.dtype("<u4")
+MOST_LISTED = 256
+"""That bounds an entry. A segment of about 25 MiB of audio seldom has more."""
+
+
+def recording_hashes(paths: Iterable[str]) -> I64:
+    """For each path, that of its last name less any suffix."""
+    names = (path.rpartition("/")[2].rsplit(".", 1)[0].encode() for path in paths)
+    return np.array([xxh3_64_intdigest(name) & 0xFFFFFFFF for name in names], np.int64)
+
+
+def listed_recordings(column: values.Column) -> bytes | None:
+    """For `Segment.recordings`."""
+    if isinstance(column, values.Light) and not column.may_contain(b"@"):
+        return b""
+    _, offsets, text = (ids := values.as_array(column)).buffers()
+    bounds = np.frombuffer(offsets, np.int32, len(ids) + 1, ids.offset * 4)
+    if b"@" not in bytes(memoryview(text or b"")[bounds[0] : bounds[-1]]):  # the usual case, at no cost
+        return b""
+    paths = _parts(ids)[1].dictionary
+    return (
+        distinct(recording_hashes(paths.to_pylist())).astype(RECORDING_HASH).tobytes()
+        if len(paths) <= MOST_LISTED
+        else None
+    )
+
+
+def parts_of_recordings(ids: pa.StringArray, wanted: I64) -> pa.StringArray:
+    """The ids that name a recording with one of these ascending hashes."""
+    parts, paths = _parts(ids)
+    return parts.filter(
+        among(recording_hashes(paths.dictionary.to_pylist()), wanted)[paths.indices.to_numpy()]
+    )
+
+
+def _parts(ids: pa.StringArray) -> tuple[pa.StringArray, pa.DictionaryArray]:
+    """The ids that have an `@`, and what precedes the last one in each."""
+    import pyarrow.compute as pc  # Imported late, since it is slow and few clients need it.
+
+    parts = ids.filter(pc.match_substring(ids, "@"))
+    return parts, pc.list_element(
+        pc.split_pattern(parts, "@", max_splits=1, reverse=True), 0
+    ).dictionary_encode()

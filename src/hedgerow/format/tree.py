@@ -1,19 +1,27 @@
-"""The tree of a commit: the state and mask of each segment number, shared between commits wherever they are equal.
+"""The trees of a commit, of segments and of notes. Commits share them wherever they are equal."""
 
-Nodes come from the caller's `Nodes`; nothing here does I/O.
-"""
-
-from collections.abc import Mapping, Sequence
+from collections.abc import AsyncIterator, Callable, Mapping, Sequence
+from dataclasses import dataclass
 from itertools import groupby
-from typing import NamedTuple, Protocol
+from typing import Generic, NamedTuple, Protocol, TypeAlias, TypeVar
 
 import numpy as np
 import pyarrow as pa
+from blake3 import blake3
 
 from hedgerow.format import masks
 from hedgerow.format.claims import I64
-from hedgerow.format.pack import Inner, LargeMask, Leaf, Node, NoteNode, Pointer, pointer
+from hedgerow.format.notes import Kind, Notes
+from hedgerow.format.pack import Inner, LargeMask, Leaf, Node, NoteNode, Pointer, Subtree, pointer
 from hedgerow.format.states import MASKED, ROWS, from_format_1
+
+T = TypeVar("T")
+
+
+# ------------------------------------------------------------------------------------------------------------
+# The tree of a commit: the state and mask of each segment number, shared between commits wherever they are equal.
+#
+# Nodes come from the caller's `Nodes`; nothing here does I/O.
 
 LEAF_BITS = 12
 LEAF_MASK = (1 << LEAF_BITS) - 1
@@ -169,3 +177,76 @@ def add_leaf(leaf: OpenLeaf, out: list[Node]) -> tuple[Pointer, int]:
 def _child(inner: Inner, slot: int) -> Pointer | None:
     child = inner.children.get(slot)
     return child[0] if child else None
+
+
+# ------------------------------------------------------------------------------------------------------------
+# The notes of one kind, in a trie on the hashes of their keys, which commits share wherever it is equal.
+#
+# Nodes come from the caller's `NoteNodes`; nothing here does I/O.
+
+Test: TypeAlias = Callable[[Subtree], bool]
+FANOUT = 16
+LEAF_NOTES = 16
+_EMPTY = NoteNode()
+
+
+class NoteNodes(Protocol):
+    async def note_node(self, pointer: Pointer) -> NoteNode: ...
+
+
+@dataclass(frozen=True)
+class NoteTree(Generic[T]):
+    nodes: NoteNodes
+    kind: Kind[T]
+
+    async def get(self, at: Subtree | None, key: str, level: int = 0) -> T | None:
+        while (node := await self._open(at)).children:
+            at, level = node.children.get(_slot(key, level)), level + 1
+        return self._notes(node).get(key)
+
+    async def beyond(
+        self, ours: Subtree | None, theirs: Subtree | None, matters: Test, level: int = 0
+    ) -> AsyncIterator[tuple[str, T]]:
+        """Our notes that they lack, or have otherwise. A subtree that is shared, or does not matter, is not read."""
+        if ours is None or ours == theirs or not matters(ours):
+            return
+        node, other = await self._open(ours), await self._open(theirs)
+        for key, note in self._notes(node).items():
+            if note != await self.get(theirs, key, level):
+                yield key, note
+        for slot, child in node.children.items():
+            beside = other.children.get(slot) if other.children else theirs
+            async for found in self.beyond(child, beside, matters, level + 1):
+                yield found
+
+    async def rewrite(
+        self, at: Subtree | None, changes: Mapping[str, T], depth: int, out: list[Node], level: int = 0
+    ) -> Subtree:
+        """The new nodes go to `out`, for the pack of the commit at this depth."""
+        node = await self._open(at)
+        notes, children = {**self._notes(node), **changes}, dict(node.children)
+        if children or len(notes) > LEAF_NOTES:
+            by_slot: dict[int, dict[str, T]] = {}
+            for key, note in notes.items():
+                by_slot.setdefault(_slot(key, level), {})[key] = note
+            for slot, part in by_slot.items():
+                children[slot] = await self.rewrite(children.get(slot), part, depth, out, level + 1)
+            out.append(NoteNode(children))
+            times = [each.merged_at for each in children.values()]
+            reach = min(each.reach for each in children.values())
+        else:
+            self.kind.of(leaf := Notes()).update(notes)
+            out.append(NoteNode({}, leaf))
+            times = [each.merged_at for each in leaf.standing.values()]
+            reach = min(leaf.reach.values(), default=0)
+        return Subtree(pointer("", len(out) - 1), depth, max(times, default=0), reach)
+
+    async def _open(self, at: Subtree | None) -> NoteNode:
+        return await self.nodes.note_node(at.node) if at else _EMPTY
+
+    def _notes(self, node: NoteNode) -> dict[str, T]:
+        return {} if node.notes is None else self.kind.of(node.notes)
+
+
+def _slot(key: str, level: int) -> int:
+    return blake3(key.encode()).digest(level + 1)[level] % FANOUT

@@ -3,5 +3,4 @@
 It is computed from the log, so losing it costs only time. Start at `interface`, then `shard`. New claims go into a
 `table` in memory, which is saved as a sorted `run`. A `chain` of those covers the log, and `native` probes them.
 A node leaves its runs unmerged for long, and keeps one filter of their ids: see `guides`.
-`unions` spare an attach the search of their values.
 """

@@ -7,17 +7,17 @@ from typing import Any, NamedTuple, TypeAlias, TypeVar
 
 import numpy as np
 
-from hedgerow.format.claims import I64, NO_SEGMENTS, Claims, distinct
+from hedgerow.format.claims import I64, NO_SEGMENTS, Claims, Matches, distinct
 from hedgerow.index import _native
-from hedgerow.index.checkpoints import Checkpoints
+from hedgerow.index.feed import Checkpoints
+from hedgerow.index.interface import Slots
 from hedgerow.index.run import Damaged, Extent, Lanes, Run, Sought, ending, new_seed
-from hedgerow.index.slots import Slots
 from hedgerow.index.table import Memtable
 from hedgerow.index.twins import Roster
 from hedgerow.util.tasks import map_limited
 
-Piece: TypeAlias = Run | Memtable
 T = TypeVar("T")
+Piece: TypeAlias = Run | Memtable
 
 _NO_END = 1 << 62
 
@@ -198,3 +198,20 @@ def write(
         return written
     finally:
         scratch.unlink(missing_ok=True)
+
+
+# ------------------------------------------------------------------------------------------------------------
+# Crowds: claims that many segments make. A job that reruns with other cuts leaves one for each of its ids.
+
+CROWD = 16
+"""A probe is crowded if it has more matches than this for each cell."""
+
+
+def search(sources: Sources, claims: Claims, left_out: I64 | None) -> Matches:
+    """As `Index.crowd`, without twins. It is one native call, so it leaves the interpreter to the loop."""
+    if left_out is None:
+        (numbers,) = sources.search([Search(claims, wants_numbers=True)])
+        return Matches.unpack(b"")._replace(unlisted=np.frombuffer(numbers or b"", np.int64))
+    flags = np.zeros(left_out.max(initial=0) + 1, np.uint8)
+    flags[left_out] = 1
+    return Matches.unpack(sources.search([Search(claims, left_out=flags.data)])[0] or b"")

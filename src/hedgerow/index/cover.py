@@ -11,10 +11,10 @@ from weakref import WeakKeyDictionary, ref
 import numpy as np
 
 from hedgerow.format.claims import I64, NO_SEGMENTS
-from hedgerow.index import chain, slots
+from hedgerow.index import chain, interface
 from hedgerow.index.chain import Chain, Piece, Sources
+from hedgerow.index.interface import Slots
 from hedgerow.index.run import Run
-from hedgerow.index.slots import Slots
 from hedgerow.index.table import Memtable
 
 FAN_IN = 4
@@ -38,7 +38,7 @@ class Cover:
         self._held = held
         self.chains = {
             group: chain.shortest(piece for piece in pieces if piece.slots & group)
-            for group in slots.divide(held, (piece.slots for piece in pieces))
+            for group in interface.divide(held, (piece.slots for piece in pieces))
         }
         self.pieces = {link.piece: None for links in self.chains.values() for link in links}.keys()
         reaches = {group: chain.reach(links) for group, links in self.chains.items()}
@@ -113,7 +113,7 @@ class Cover:
 def redundant(held: Slots, runs: Collection[Run]) -> set[Run]:
     """Those runs that add nothing to the others, in any of these slots."""
     useless = set(runs)
-    for group in slots.divide(held, (each.slots for each in runs)):
+    for group in interface.divide(held, (each.slots for each in runs)):
         own = [each for each in runs if each.slots & group]
         links = chain.shortest(own)
         useless -= {*(link.piece for link in links), *(it for it in own if it.last > chain.reach(links))}

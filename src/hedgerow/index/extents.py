@@ -3,8 +3,8 @@
 from collections.abc import Collection, Mapping
 from typing import TypeVar
 
+from hedgerow.index.interface import Slots, divide
 from hedgerow.index.run import Extent
-from hedgerow.index.slots import Slots, divide
 
 T = TypeVar("T")
 

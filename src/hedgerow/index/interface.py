@@ -1,13 +1,14 @@
-"""What the engine asks of the index."""
+"""What the engine asks of the index, and the slots into which its claims are hashed."""
 
 import math
 from abc import ABC, abstractmethod
-from collections.abc import Awaitable, Callable, Iterator, Mapping
+from collections.abc import Awaitable, Callable, Iterable, Iterator, Mapping
 from contextlib import contextmanager
 from contextvars import ContextVar
+from functools import lru_cache
 from typing import TypeAlias
 
-from hedgerow.format.claims import I64, NO_SEGMENTS, Claims, Mask, Matches
+from hedgerow.format.claims import I64, NO_SEGMENTS, SLOTS, Claims, Mask, Matches
 from hedgerow.format.segment import Segment
 from hedgerow.storage.objects import Bytes
 from hedgerow.storage.refs import Refs
@@ -89,3 +90,31 @@ class Index(ABC):
 
     def announce(self, segment: Segment, data: Bytes) -> None:  # noqa: B027
         """Say that a segment with these packed claims is about to be logged. Only speed depends on it."""
+
+
+# ------------------------------------------------------------------------------------------------------------
+# Sets of slots.
+
+Slots: TypeAlias = int
+"""A bit for each slot."""
+
+ALL: Slots = (1 << SLOTS) - 1
+
+
+def members(slots: Slots) -> list[int]:
+    return [slot for slot in range(SLOTS) if slots >> slot & 1]
+
+
+@lru_cache(1024)
+def stretches(slots: Slots) -> tuple[range, ...]:
+    """The slots, as ranges of neighbours."""
+    edges = [slot for slot in range(SLOTS + 1) if (slots ^ slots << 1) >> slot & 1]
+    return tuple(map(range, edges[::2], edges[1::2]))
+
+
+def divide(slots: Slots, sets: Iterable[Slots]) -> list[Slots]:
+    """The fewest groups of which each lies wholly inside or outside each of the sets."""
+    groups = [slots]
+    for each in set(sets):
+        groups = [part for group in groups for part in (group & each, group & ~each) if part]
+    return sorted(groups)

@@ -13,8 +13,8 @@ from xxhash import xxh3_64_intdigest
 
 from hedgerow.format.claims import I64, NO_SEGMENTS, Claims, Mask, Squeezed, among
 from hedgerow.index import _native
-from hedgerow.index.checkpoints import Checkpoints
-from hedgerow.index.slots import Slots
+from hedgerow.index.feed import Checkpoints
+from hedgerow.index.interface import Slots
 from hedgerow.index.twins import Roster
 
 Sought: TypeAlias = Claims | Squeezed

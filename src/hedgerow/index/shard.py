@@ -16,20 +16,17 @@ from hedgerow.errors import Unavailable
 from hedgerow.format.claims import I64, NO_SEGMENTS, Claims, Matches
 from hedgerow.format.records import PART_PRODUCER
 from hedgerow.format.segment import Segment
-from hedgerow.index import chain, checkpoints, cover, crowds, run, table
+from hedgerow.index import chain, cover, feed, run, table
 from hedgerow.index.chain import Piece, Search, Sources
-from hedgerow.index.checkpoints import checkpoint
 from hedgerow.index.cover import Cover, Merge
-from hedgerow.index.feed import Fed, Feed
-from hedgerow.index.guides import Guides, guided_sizes
-from hedgerow.index.interface import Index
+from hedgerow.index.executor import Executor
+from hedgerow.index.feed import Fed, Feed, checkpoint
+from hedgerow.index.guides import Guides, Unions, guided_sizes
+from hedgerow.index.histories import LogProof
+from hedgerow.index.interface import ALL, Index, Slots
 from hedgerow.index.run import Damaged, Extent, Run, Sought
-from hedgerow.index.slots import ALL, Slots
 from hedgerow.index.table import Arrival, Memtable, size_of
 from hedgerow.index.twins import Families, Signatures, signature
-from hedgerow.index.unions import Unions
-from hedgerow.index.witness import Witness
-from hedgerow.index.workshop import Workshop
 from hedgerow.storage import own_files
 from hedgerow.util.tasks import Cache, map_limited, spawn
 
@@ -101,7 +98,7 @@ class Shard(Index):
         self._retry_lost_at = 0.0
         self._freed: set[int] = set()
         """The lost segments that have been collected since they came by."""
-        self._workshop = Workshop(folder, is_lasting)
+        self._executor = Executor(folder, is_lasting)
         self._filling: Memtable | None = None
         """The table that a thread may be adding to."""
         self._open_until = math.inf
@@ -114,7 +111,7 @@ class Shard(Index):
         self._signatures = Signatures()
         self._guides = Guides(slots)
         self._unions = Unions(slots)
-        self._witness = Witness(folder, feed.log)
+        self._proof = LogProof(folder, feed.log)
         self._collected: Cache[I64] = Cache(4)
         """For the last few merges, since a large one comes back for each slot."""
         self._jobs: dict[str, asyncio.Task[None]] = {}
@@ -149,7 +146,7 @@ class Shard(Index):
                     claims,
                     sources.without_rivals_of(name, last),
                     True,
-                    crowds.CROWD,
+                    chain.CROWD,
                     sieve=self._unions.sieve(sources, claims),
                 )
                 for name, claims, last in written
@@ -157,10 +154,10 @@ class Shard(Index):
             if self._unions.are_due:
                 self._start(self._unite)
             searches += [
-                Search(claims, crowd=crowds.CROWD, sieve=self._unions.sieve_for_reader(sources, claims))
+                Search(claims, crowd=chain.CROWD, sieve=self._unions.sieve_for_reader(sources, claims))
                 for claims in probes
             ]
-            found = await self._workshop.search(sources, searches)
+            found = await self._executor.search(sources, searches)
             lacking = self._lost(sources)
 
             def rivals(met: bytes, claims: Sought) -> list[int]:
@@ -183,7 +180,7 @@ class Shard(Index):
     async def crowd(self, claims: Claims, upto: int, left_out: I64 | None) -> Matches:
         async def look(sources: Sources, families: Families) -> Matches:
             holders = None if left_out is None else families.wholly_among(left_out)
-            found = await self._workshop.run_unbounded(crowds.search, sources, claims, holders)
+            found = await self._executor.run_unbounded(chain.search, sources, claims, holders)
             return _with(self._lost(sources), claims, families.added_to(found))
 
         return await self._ask(upto, [claims], look)
@@ -265,7 +262,7 @@ class Shard(Index):
             if self._is_lasting:
                 self._asked_until = asyncio.get_running_loop().time() + _ASKED_SECONDS
             for each in sources.unlinked():  # A search would do it too, but perhaps on the loop.
-                await self._workshop.run(each.unlinked, each.link)
+                await self._executor.run(each.unlinked, each.link)
             try:
                 await sources.fetch_for(asked)
                 return await look(sources, families)
@@ -338,7 +335,7 @@ class Shard(Index):
         self._seal_if_overdue()
         if self._due_to_save():
             self._start(self._save)
-        if self._witness.is_due(self.position):
+        if self._proof.is_due(self.position):
             self._start(self._vouch)
         if self._is_lasting and self._wanted >= first and (now := monotonic()) - began > _SLOW_SECONDS:
             logger.warning(
@@ -362,7 +359,7 @@ class Shard(Index):
             size = sum([size_of(each.claims) for each in arrivals])
             links = not self.is_standby
             size += filling.unlinked * links
-            inserted = await self._workshop.run(size, filling.insert, arrivals, links)
+            inserted = await self._executor.run(size, filling.insert, arrivals, links)
             filling.count_in(arrivals := arrivals[: len(inserted)], inserted)
         finally:
             self._filling = None
@@ -399,7 +396,7 @@ class Shard(Index):
                 arrivals.append(Arrival())
             elif number in claims:
                 is_part = entry.producer == PART_PRODUCER  # Its claims could only save uploads.
-                arrivals.append(Arrival(checkpoint=(checkpoint if is_part else checkpoints.of_lost)(entry)))
+                arrivals.append(Arrival(checkpoint=(checkpoint if is_part else feed.of_lost)(entry)))
             elif holder := coming.get(signed) or self._holder(signed):
                 arrivals.append(Arrival(signature=signed, holder=holder, checkpoint=checkpoint(entry)))
             else:
@@ -444,7 +441,7 @@ class Shard(Index):
                 oldest.is_sealed = True
                 durable = oldest.size > _UNSYNCED_CLAIMS
                 lane = self._guides.lane_for(oldest)
-                saved = await self._workshop.in_thread(
+                saved = await self._executor.in_thread(
                     chain.write, [oldest], oldest.slots, scratch, durable=durable, lane=lane
                 )
                 self._guides.note_saved(saved, lane)
@@ -487,10 +484,10 @@ class Shard(Index):
 
     async def _vouch(self) -> None:
         with suppress(Unavailable):  # It is tried again with the next run.
-            if self._witness.is_due(self.position):
-                await self._witness.write(list(self._runs.values()))
-            if self._witness.lacks(runs := list(self._runs.values())):
-                await self._witness.expect(runs)
+            if self._proof.is_due(self.position):
+                await self._proof.write(list(self._runs.values()))
+            if self._proof.lacks(runs := list(self._runs.values())):
+                await self._proof.expect(runs)
 
     async def _collected_in(self, merge: Merge) -> I64:
         first, last = merge.runs[0].first, merge.runs[-1].last
@@ -530,8 +527,8 @@ class Shard(Index):
         return [each for each, agrees in zip(runs, agree, strict=True) if not agrees]
 
     async def _of_other_logs(self, runs: list[Run]) -> list[Run]:
-        others, erasures = await self._disagreeing(runs), checkpoints.Erasures(self._feed.log)
-        for each in await self._witness.unvouched([each for each in runs if each not in others]):
+        others, erasures = await self._disagreeing(runs), feed.Erasures(self._feed.log)
+        for each in await self._proof.unvouched([each for each in runs if each not in others]):
             with suppress(Damaged):
                 if await erasures.include(each.holes()):
                     continue
@@ -566,7 +563,7 @@ class Shard(Index):
         self._arrange()
         if opened and self._is_lasting:
             self._start(self._guide)
-        if self._is_checkpointed and self._witness.lacks(opened):
+        if self._is_checkpointed and self._proof.lacks(opened):
             self._start(self._vouch)
         for each in useless:
             self._unlink(each.path)  # That is quick while the file is open.

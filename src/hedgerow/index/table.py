@@ -9,8 +9,8 @@ import numpy as np
 from hedgerow.format.claims import I64, Squeezed
 from hedgerow.format.segment import CLAIM
 from hedgerow.index import _native
-from hedgerow.index.checkpoints import Checkpoints, claims_ids
-from hedgerow.index.slots import ALL, Slots
+from hedgerow.index.feed import Checkpoints, claims_ids
+from hedgerow.index.interface import ALL, Slots
 from hedgerow.index.twins import Roster
 from hedgerow.storage.objects import Bytes
 

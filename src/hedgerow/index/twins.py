@@ -16,7 +16,7 @@ LEAST_SIZE = 16
 """A smaller segment's claims cost no more than to remember it as a possible holder."""
 KEPT_HOLDERS = 1 << 14
 """Of those in a run that have no twin yet, the newest. The first rerun of an older one adds its claims again.
-It must be at least `checkpoints.KEPT`."""
+It must be at least `feed.KEPT`."""
 _MARKS = 1 << 22
 _MOST_NOTED = 1 << 19
 _MANY_TWINS = 1024

@@ -11,17 +11,17 @@ import pyarrow as pa
 from hedgerow.api.access import OWNER
 from hedgerow.api.request import Request
 from hedgerow.engine import identity
-from hedgerow.engine.coordination.joining import Running
+from hedgerow.engine.coordination.lease import Running
 from hedgerow.engine.core import Engine, LocalCommitter
-from hedgerow.engine.incarnation import BoundRefs
-from hedgerow.engine.landing.errands import Errands, Mandate, Offer
+from hedgerow.engine.identity import BoundRefs
+from hedgerow.engine.landing.reservation import Errands, Mandate, Offer
 from hedgerow.engine.operations.allowance import briefly
 from hedgerow.enrich.protocol import Coordinator
 from hedgerow.errors import Barred, HedgerowError, OpIdReused, Unavailable
 from hedgerow.service import wire
 from hedgerow.service.messages import CreateRef, DeleteBranch, DeleteBranches, Operation, Protect
 from hedgerow.service.registry import REQUESTS, serve
-from hedgerow.service.sizes import weigh
+from hedgerow.service.wire import weigh
 from hedgerow.storage.objects import Bytes, object_name
 from hedgerow.util import memory
 from hedgerow.util.tasks import offload

@@ -1,8 +1,8 @@
-"""The requests that manage a cluster's tokens and restrictions. Only a token's hash ever reaches the refs."""
+"""The requests that manage tokens and restrictions, and say whose the disk is."""
 
 from datetime import datetime
 from hashlib import sha256
-from typing import Annotated, TypeAlias, TypeVar
+from typing import Annotated, Literal, TypeAlias, TypeVar
 
 import msgspec
 
@@ -11,6 +11,10 @@ from hedgerow.api.request import NAMES_BYTES, Access, Cost, Position, Request
 from hedgerow.format.records import TOKEN
 
 T = TypeVar("T")
+
+
+# ------------------------------------------------------------------------------------------------------------
+# The requests that manage a cluster's tokens and restrictions. Only a token's hash ever reaches the refs.
 
 PREFIX = TOKEN
 """In the refs, a `Token` for each name."""
@@ -92,3 +96,21 @@ class ListRestricted(Request[list[str]], frozen=True):
 class ListTokens(ForAdmins[list[Token]], frozen=True):
     answer = list[Token]
     cost = Cost("ref", NAMES_BYTES)
+
+
+# ------------------------------------------------------------------------------------------------------------
+# The requests that say whose the disk is.
+
+
+class GetUsage(ForAdmins[dict[str, int]], frozen=True):
+    answer = dict[str, int]
+    cost = Cost("question", NAMES_BYTES)
+    by: Literal["token", "producer"]
+
+
+class MeasureRefs(ForAdmins[dict[str, int]], frozen=True):
+    """The bytes that the next few refs show, in the order of their names. It is empty after the last."""
+
+    answer = dict[str, int]
+    cost = Cost("question", NAMES_BYTES)
+    after: str

@@ -1,13 +1,22 @@
-"""Reading many objects, or spans of them, at once."""
+"""Reading many objects, or spans of them: together, ahead of need, and again if no answer comes."""
 
 import asyncio
+import time
 from abc import ABC, abstractmethod
-from collections.abc import Sequence
-from typing import Protocol, TypeAlias
+from collections.abc import Awaitable, Callable, Sequence
+from contextlib import suppress
+from typing import Protocol, TypeAlias, TypeVar
 
-from hedgerow.storage.objects import Bytes, Objects, Span
-from hedgerow.storage.rereading import reread
+from hedgerow.errors import Unavailable
+from hedgerow.storage.objects import Bytes, Lost, Objects, Span, matches
+from hedgerow.storage.refs import Moved
 from hedgerow.util.tasks import map_eagerly, spawn
+
+T = TypeVar("T")
+
+
+# ------------------------------------------------------------------------------------------------------------
+# Reading many objects, or spans of them, at once.
 
 Wanted: TypeAlias = tuple[str, Span | None]
 
@@ -87,3 +96,57 @@ class _Gatherer:
         for (answer, _), data in zip(reads, found, strict=True):
             if not answer.done():
                 answer.set_result(data)
+
+
+# ------------------------------------------------------------------------------------------------------------
+# Reading all the spans of many small objects with one read of each.
+
+
+class Prefetched:
+    """Gives many spans of an object for one read. Each is checked, and one that fails is read again by itself."""
+
+    def __init__(self, objects: Objects) -> None:
+        self._objects = objects
+        self._unchecked: dict[str, Bytes] = {}
+
+    async def fetch(self, last_spans: dict[str, Span]) -> None:
+        """Read each object from its start to the end of this span."""
+        names = [name for name, span in last_spans.items() if span.object_bytes <= SMALL_BYTES]
+        self._unchecked.update(small := await get_small(self._objects, names))
+        last_spans = {name: span for name, span in last_spans.items() if name not in small}
+        wanted = [
+            (name, Span(0, span.offset + span.length, lambda _: True, span.object_bytes))
+            for name, span in last_spans.items()
+        ]
+        with suppress(Unavailable):
+            self._unchecked.update(zip(last_spans, await get_many(self._objects, wanted), strict=True))
+
+    async def get(self, name: str, span: Span | None = None) -> Bytes:
+        if span:
+            data = bytes(self._unchecked.get(name, b"")[span.offset : span.offset + span.length])
+            if matches(name, span, data):
+                return data
+        return await self._objects.get(name, span)
+
+
+# ------------------------------------------------------------------------------------------------------------
+# Asking again for a read that got no answer, so that work which makes hundreds of them does not start over.
+#
+# Without this, the chance that such work ends falls exponentially with its number of reads.
+
+_MOST_REPEATS = 2
+_QUICK_SECONDS = 1.0
+"""A read that took longer to fail has met an outage, of which its caller should hear without more delay."""
+
+
+async def reread(read: Callable[..., Awaitable[T]], *args: object) -> T:
+    """Call `read`, which must change nothing, and again if it soon fails without an answer."""
+    began, repeats = time.monotonic(), 0
+    while True:
+        try:
+            return await read(*args)
+        except (Lost, Moved):
+            raise
+        except Unavailable:
+            if (repeats := repeats + 1) > _MOST_REPEATS or time.monotonic() - began > _QUICK_SECONDS:
+                raise

@@ -11,15 +11,16 @@ BULK_KEYS = 1000
 
 STORE = "store"
 """The key whose record says which store the refs are of."""
-REIGN = "reign"
+LEADER_TERM = "reign"
 """A key that is never written. A `get` that includes it is quicker, since a leader need not prove that it still leads.
 
 So that read may be stale. If it is, a `commit` that is guarded by the revision given for this key fails; one that
 succeeds makes the read linearizable. Refs that have no leader give no entry for it, and are never stale.
+Its revision is the *leader term*: the first of the terms through which the leader has led without a break.
 """
 
 LATEST = "latest"
-"""A key that is never written. In a read of `REIGN`, a leader gives it the revision of its last transaction."""
+"""A key that is never written. In a read of `LEADER_TERM`, a leader gives it the revision of its last transaction."""
 
 MAP = "map"
 """A cluster's map, and the start of the keys of its parts. It is no part of the store, so backups leave it."""
@@ -105,8 +106,8 @@ class Verifiable(Protocol):
         """Read them all, and raise if they are damaged."""
 
 
-def reign_guard(reign: int) -> dict[str, int]:
-    return {REIGN: reign} if reign else {}
+def leader_term_guard(leader_term: int) -> dict[str, int]:
+    return {LEADER_TERM: leader_term} if leader_term else {}
 
 
 def prefix_end(prefix: str) -> str:

@@ -1,13 +1,17 @@
-"""The end of a disk, which ordinary objects leave free.
+"""Setting disk space aside: the end of a disk that objects leave free, and a file's own blocks."""
 
-Half of it is for the refs and the index. A full collection may use the rest, since it writes before it can delete.
-"""
-
+import ctypes
+import errno
 import os
 from collections.abc import Iterator
 from contextlib import contextmanager
 from contextvars import ContextVar
 from typing import Protocol, runtime_checkable
+
+# ------------------------------------------------------------------------------------------------------------
+# The end of a disk, which ordinary objects leave free.
+#
+# Half of it is for the refs and the index. A full collection may use the rest, since it writes before it can delete.
 
 RESERVE_BYTES = 1 << 30
 """Or a tenth of a small disk."""
@@ -51,3 +55,26 @@ def using_reserve(is_open: bool = True) -> Iterator[None]:
         yield
     finally:
         _is_open.reset(token)
+
+
+# ------------------------------------------------------------------------------------------------------------
+# Taking and freeing a file's blocks without changing its length.
+
+_KEEP_SIZE, _PUNCH_HOLE = 1, 2
+
+_fallocate = ctypes.CDLL(None, use_errno=True).fallocate64
+_fallocate.argtypes = ctypes.c_int, ctypes.c_int, ctypes.c_int64, ctypes.c_int64
+
+
+def hold_blocks(descriptor: int, offset: int, count: int) -> None:
+    """Writes there then need no free block. It does nothing on a file system that cannot do that."""
+    if _fallocate(descriptor, _KEEP_SIZE, offset, count) and (code := ctypes.get_errno()) in (
+        errno.ENOSPC,
+        errno.EDQUOT,
+    ):
+        raise OSError(code, os.strerror(code))
+
+
+def punch_hole(descriptor: int, offset: int, count: int) -> bool:
+    """False if it could not."""
+    return not _fallocate(descriptor, _KEEP_SIZE | _PUNCH_HOLE, offset, count)

@@ -21,7 +21,7 @@ from obstore.exceptions import BaseError, InvalidPathError
 from obstore.store import S3Store
 
 from hedgerow.errors import InvalidInput, Unavailable
-from hedgerow.storage import s3_damage
+from hedgerow.storage import s3_calls
 from hedgerow.storage.hedging import first_answer
 from hedgerow.storage.objects import (
     EPOCH,
@@ -35,8 +35,8 @@ from hedgerow.storage.objects import (
     passes,
     prefix_of,
 )
-from hedgerow.storage.s3_listing import RawListing
-from hedgerow.storage.silence import Vigil, probe
+from hedgerow.storage.reachability import Reachability, probe
+from hedgerow.storage.s3_calls import RawListing
 from hedgerow.util.tasks import map_limited
 
 if TYPE_CHECKING:
@@ -120,8 +120,8 @@ class S3Objects(Lagging):
             SILENT_SECONDS,
         )
         self._label = f"bucket {bucket} at {endpoint}"
-        self._vigil = Vigil(self._label, partial(probe, self))
-        self._upload_vigil = Vigil(self._label, self._try_upload)
+        self._reachability = Reachability(self._label, partial(probe, self))
+        self._upload_reachability = Reachability(self._label, self._try_upload)
         self._took: defaultdict[float, deque[float]] = defaultdict(lambda: deque([0], _USUAL_OF))
         """The seconds of the last calls, by size. On a slow link, sending each again would only slow it more."""
 
@@ -250,7 +250,7 @@ class S3Objects(Lagging):
 
     async def _try_upload(self) -> None:
         """A link may carry reads, and yet no upload."""
-        async with self._upload_vigil.over_call(), self._calling():
+        async with self._upload_reachability.over_call(), self._calling():
             await self._once.put_async(
                 key := f"{_MARKS}/upload", bytes(_LEAST_TRIED_BYTES), use_multipart=False
             )
@@ -259,7 +259,7 @@ class S3Objects(Lagging):
     @asynccontextmanager
     async def _writing(self, size_bytes: int) -> AsyncIterator[None]:
         try:
-            async with self._upload_vigil.over_call(), self._calling():
+            async with self._upload_reachability.over_call(), self._calling():
                 yield
         except Unavailable as error:
             if self._refusal and _is_quota(error):
@@ -278,7 +278,7 @@ class S3Objects(Lagging):
         try:
             return await self._hedged(read, begun[0].meta["size"])
         except (BaseError, OSError):
-            if await s3_damage.is_damaged(self._once, key, _FIRST):
+            if await s3_calls.is_damaged(self._once, key, _FIRST):
                 raise Damaged(f"{self._label} breaks off every read of {key} at the same byte") from None
             raise
 
@@ -330,7 +330,7 @@ class S3Objects(Lagging):
     @asynccontextmanager
     async def _calling(self, what: str = "") -> AsyncIterator[None]:
         try:
-            async with self._vigil.over_call():
+            async with self._reachability.over_call():
                 yield
         except (BaseError, OSError) as error:
             reason = str(error).partition("\n\nDebug source")[0]

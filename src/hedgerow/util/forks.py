@@ -1,4 +1,4 @@
-"""A forked child does not wait for an import that another thread had begun.
+"""Making `fork` safe while another thread imports a module. The child would otherwise wait for that import for ever.
 
 Python gives each module a lock, and leaves it taken in a child that lacks the thread. This package, Arrow and NumPy
 all import on first use. So a fork waits for such imports, and the child forgets any that is unfinished even so.

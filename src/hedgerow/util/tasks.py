@@ -1,15 +1,30 @@
-"""Small tools for the event loop."""
+"""Tools for the event loop: running tasks together, and sharing it between quick requests and heavy work."""
 
 import asyncio
-from collections.abc import Awaitable, Callable, Collection, Coroutine, Hashable, Iterable, Sequence
+from collections.abc import (
+    AsyncIterator,
+    Awaitable,
+    Callable,
+    Collection,
+    Coroutine,
+    Hashable,
+    Iterable,
+    Sequence,
+)
+from contextvars import ContextVar
 from dataclasses import dataclass
 from itertools import filterfalse
+from time import monotonic
 from typing import Any, Generic, TypeVar
 
-from hedgerow.util import _recent, room
+from hedgerow.util import _recent
 
 T = TypeVar("T")
 U = TypeVar("U")
+
+
+# ------------------------------------------------------------------------------------------------------------
+# Small tools for the event loop.
 
 _OFFLOAD_BYTES = 4 << 20
 _ENDING_SECONDS = 5.0
@@ -182,7 +197,7 @@ class Batcher(Generic[T, U]):
         return await asyncio.shield(answer)
 
     async def _run(self) -> None:
-        room.keeper.set(None)
+        room_keeper.set(None)
         try:
             while batch := self._waiting:
                 self._waiting = []
@@ -216,7 +231,7 @@ class Cache(_recent.Recent[T]):
 
     async def _fill(self, key: Hashable, fetch: Callable[[], Awaitable[tuple[T, int]]]) -> None:
         """It answers the callers itself. Through `shield`, they would wait for one more turn of a busy loop."""
-        room.keeper.set(None)
+        room_keeper.set(None)
         waiting = self._loading[key]
         try:
             value, size_bytes = await fetch()
@@ -229,3 +244,72 @@ class Cache(_recent.Recent[T]):
         finally:
             del self._loading[key]
             abandon(waiting)
+
+
+# ------------------------------------------------------------------------------------------------------------
+# Lets work say how much it is about to read, so that whoever runs it can have it wait for that memory.
+
+room_keeper: ContextVar[Callable[[int], Awaitable[None]] | None] = ContextVar("keeper", default=None)
+"""Work that several requests share must have none: those who hold the room may be waiting for it."""
+
+
+async def wait_for(size_bytes: int) -> None:
+    if wait := room_keeper.get():
+        await wait(size_bytes)
+
+
+# ------------------------------------------------------------------------------------------------------------
+# Sharing a loop between quick requests and heavy work. See `journal/classes-and-costs.md`.
+#
+# A quick request takes many turns of the loop, and in each it would wait for a step of every heavy one. So while any is
+# in progress, heavy steps go one at a time, and rest for as long as they ran.
+
+_LEAST_REST_SECONDS = 0.001
+"""A loop's timers are no finer."""
+_LONGEST_REST_SECONDS = 0.02
+_ITEMS_A_STEP = 32
+_is_quick = ContextVar("is_quick", default=False)
+
+
+class Pace:
+    """A quick request runs inside `with`."""
+
+    def __init__(self) -> None:
+        self.quick = 0
+        """How many are in progress."""
+        self._owed_seconds = 0.0
+        self._turns = asyncio.Lock()
+
+    def __enter__(self) -> None:
+        self.quick += 1
+        _is_quick.set(True)
+
+    def __exit__(self, *_: object) -> None:
+        self.quick -= 1
+        _is_quick.set(False)
+
+    async def give_way(self) -> None:
+        """Call it before each step of work that may be heavy."""
+        if not self.quick or _is_quick.get():
+            return await asyncio.sleep(0)
+        async with self._turns:
+            await asyncio.sleep(0)
+            while self.quick and self._owed_seconds >= _LEAST_REST_SECONDS:
+                began = monotonic()
+                await asyncio.sleep(_LEAST_REST_SECONDS)
+                self._owed_seconds -= monotonic() - began
+        asyncio.get_running_loop().call_soon(self._charge, monotonic())
+
+    async def each(self, items: Iterable[T]) -> AsyncIterator[T]:
+        """Items that are each light work, such as columns. It gives way only if there are many."""
+        for count, item in enumerate(items, 1):
+            if count % _ITEMS_A_STEP == 0:
+                await self.give_way()
+            yield item
+
+    def _charge(self, began: float) -> None:
+        self._owed_seconds = min(max(self._owed_seconds, 0) + monotonic() - began, _LONGEST_REST_SECONDS)
+
+
+pace = Pace()
+"""The process's. Only a front has quick requests, and it has one loop."""

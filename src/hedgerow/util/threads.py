@@ -1,19 +1,22 @@
-"""A thread pool for the library's own work inside a caller's process."""
+"""The library's own threads in a caller's process: their pool, stopping their retries, and large stacks."""
 
 import threading
 from collections.abc import Callable
 from concurrent import futures
-from concurrent.futures import Future, ThreadPoolExecutor
+from concurrent.futures import CancelledError, Future, ThreadPoolExecutor
+from contextvars import ContextVar
 from functools import partial
 from operator import attrgetter
 from queue import SimpleQueue
 from types import TracebackType
 from typing import Any, Literal, ParamSpec, TypeVar
 
-from hedgerow.util.giving_up import Interest
-
 P = ParamSpec("P")
 T = TypeVar("T")
+
+
+# ------------------------------------------------------------------------------------------------------------
+# A thread pool for the library's own work inside a caller's process.
 
 
 class _Condition(threading.Condition):
@@ -105,3 +108,94 @@ class Pool(ThreadPoolExecutor):
             futures.wait(self._late.copy())
         else:
             self._interest.give_up()
+
+
+# ------------------------------------------------------------------------------------------------------------
+# Telling threads that nobody waits for their work any more, so that they stop retrying it.
+#
+# Ctrl-C reaches only the main thread, and Python waits for the others before it exits.
+
+
+class Interest:
+    """Someone's wish for work that other threads do."""
+
+    def __init__(self) -> None:
+        self._is_lost = False
+
+    def give_up(self) -> None:
+        """It takes no lock, so a signal's handler may call it."""
+        self._is_lost = True
+
+    def bound(self, work: Callable[[], T]) -> Callable[[], T]:
+        """The work, for another thread. It is given up with this interest, or with any that its maker serves."""
+        return partial(_serving, (*_interests(), self), work)
+
+
+_program = Interest()
+"""Every thread serves it."""
+_served: ContextVar[tuple[Interest, ...]] = ContextVar("served", default=())
+
+
+def give_up_everything() -> None:
+    _program.give_up()
+
+
+def begin_anew() -> None:
+    """Work that was given up stays so, and later work is wanted."""
+    global _program
+    if _program._is_lost:
+        _program = Interest()
+
+
+def watch() -> Callable[[], bool]:
+    """It tells whether the work that begins now has been given up."""
+    interests = _interests()
+    return lambda: any(each._is_lost for each in interests)
+
+
+def require_wanted() -> None:
+    """For long work that waits for nothing."""
+    if watch()():
+        raise CancelledError
+
+
+def _interests() -> tuple[Interest, ...]:
+    return _served.get() or (_program,)
+
+
+def _serving(interests: tuple[Interest, ...], work: Callable[[], T]) -> T:
+    before = _served.set(interests)
+    try:
+        return work()
+    finally:
+        _served.reset(before)
+
+
+# ------------------------------------------------------------------------------------------------------------
+# Room for a library's recursion, which would otherwise end the process.
+
+_STACK_BYTES = 256 << 20
+"""Only the pages that are used take memory."""
+
+
+def on_a_large_stack(function: Callable[[], T]) -> T:
+    """It runs on the caller's own if no thread can be had."""
+    outcome: Future[T] = Future()
+
+    def run() -> None:
+        try:
+            outcome.set_result(function())
+        except BaseException as error:
+            outcome.set_exception(error)
+
+    thread = threading.Thread(target=run, name="hedgerow-stack", daemon=True)
+    usual = threading.stack_size(_STACK_BYTES)
+    try:
+        thread.start()
+    except RuntimeError:
+        return function()
+    finally:
+        if usual != _STACK_BYTES:  # Otherwise another caller has set it, and puts it back.
+            threading.stack_size(usual)
+    thread.join()
+    return outcome.result()

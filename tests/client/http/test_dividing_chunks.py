@@ -4,7 +4,7 @@ import pytest
 
 from hedgerow.client.http.holders import PlanReader, _Wanted
 from hedgerow.client.http.nodes import Nodes
-from hedgerow.service.ranges import ASK, GRANT_BYTES
+from hedgerow.service.audio import ASK, GRANT_BYTES
 from hedgerow.storage.coding.pieces import FULL_BYTES, Cut
 
 PIECE = Cut(FULL_BYTES, 3).piece_bytes

@@ -2,7 +2,7 @@
 
 import pyarrow as pa
 
-from hedgerow.client.http.rooms import Rooms
+from hedgerow.client.http.holders import Rooms
 
 
 def test_a_room_comes_back_with_the_last_view_of_it():

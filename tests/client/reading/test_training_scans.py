@@ -10,7 +10,7 @@ import pytest
 
 import hedgerow
 from hedgerow import InvalidInput, NotFound, Unavailable, values
-from hedgerow.client.reading import scans, shuffle, streams
+from hedgerow.client.reading import scans, streams
 from hedgerow.client.session import Session
 from hedgerow.engine.reading import reads
 from hedgerow.service import messages
@@ -78,7 +78,7 @@ def test_a_shuffle_depends_on_the_seed_and_not_on_the_columns(loaded):
 def test_the_shuffle_never_changes(embedded, n):
     order = load(embedded, n)[0].scan(["n"], (1, 2), shuffle=42).read_all()["n"].to_pylist()
     assert order[:6] == [8569, 2894, 7784, 5867, 6816, 1437]
-    buffer = next(shuffle.buffers(10**9, 42, shuffle.default_buffer_rows(131_072), range(10**6, 10**9), 5))
+    buffer = next(scans.buffers(10**9, 42, scans.default_buffer_rows(131_072), range(10**6, 10**9), 5))
     assert hashlib.sha256(buffer.rows[buffer.order].tobytes()).hexdigest()[:16] == "28a21577970ab2a7"
     assert np.count_nonzero(np.diff(buffer.rows) != 1) < len(buffer.rows) / 15
 
@@ -86,7 +86,7 @@ def test_the_shuffle_never_changes(embedded, n):
 @pytest.mark.parametrize("buffer_rows", [1, 7, 256, 300])
 def test_buffers_that_are_read_together_deliver_the_same_order(buffer_rows):
     def order(skip, held_rows):
-        found = shuffle.buffers(10**6, 3, buffer_rows, range(1001, 2100), skip, held_rows)
+        found = scans.buffers(10**6, 3, buffer_rows, range(1001, 2100), skip, held_rows)
         return np.concatenate([buffer.rows[buffer.order] for buffer in found]).tolist()
 
     apart = order(0, 0)

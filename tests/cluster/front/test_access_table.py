@@ -15,22 +15,19 @@ from hedgerow.backup import protocol as backups
 from hedgerow.cli import main
 from hedgerow.client.uploads import as_part
 from hedgerow.collect import inspection
-from hedgerow.collect.links import ReadLinks
+from hedgerow.collect.mark import ReadLinks
 from hedgerow.enrich import protocol
 from hedgerow.filters import parse
-from hedgerow.format.links import Link
-from hedgerow.format.payloads import key_of
-from hedgerow.service import (  # noqa: F401
+from hedgerow.format.payloads import Link, key_of
+from hedgerow.service import (
+    audio,
     changes,
-    handlers,
-    links,
+    handlers,  # noqa: F401
     messages,
     old_requests,
     questions,
     registry,
     tokens,
-    uploads,
-    usage,
 )
 from hedgerow.service.messages import Operation
 
@@ -149,13 +146,13 @@ def fill_detached(t):
 # A case is the request, its data, who may make it on a plain branch, and who may on a protected one.
 CHANGES = {
     "an absorb": (
-        lambda t: links.Absorb(),
+        lambda t: audio.Absorb(),
         pa.table({"link": [Link(key_of(b"x"), "lab", "x", 0).encode()], "payload": [b"x"]}),
         STORE_WRITERS,
         STORE_WRITERS,
     ),
     "a securing of links": (
-        lambda t: links.Secure(),
+        lambda t: audio.Secure(),
         pa.table({"link": [b"x"]}),
         STORE_WRITERS,
         STORE_WRITERS,
@@ -176,13 +173,13 @@ CHANGES = {
     "import": (lambda t: op(messages.ImportRows, t.name), NEW_ROW, WRITERS, NOBODY),
     "replace a row": (lambda t: op(messages.ImportRows, t.name, True), OTHER_ROW, WRITERS, NOBODY),
     "import by hash": (
-        lambda t: uploads.ImportKeyed(t.name, op_id=uuid4().hex, upload="0" * 16, promises={}),
+        lambda t: audio.ImportKeyed(t.name, op_id=uuid4().hex, upload="0" * 16, promises={}),
         pa.table({"id": ["new"], "payload": [b"\0small"]}),
         WRITERS,
         NOBODY,
     ),
-    "begin an upload": (lambda t: uploads.HoldUpload(t.name, "0" * 16), None, WRITERS, WRITERS),
-    "send a part": (lambda t: uploads.PutPart(t.name), as_part([b"chunk"]), WRITERS, WRITERS),
+    "begin an upload": (lambda t: audio.HoldUpload(t.name, "0" * 16), None, WRITERS, WRITERS),
+    "send a part": (lambda t: audio.PutPart(t.name), as_part([b"chunk"]), WRITERS, WRITERS),
     "attach": (lambda t: op(messages.Attach, t.name, "p", "attach"), NEW_VALUE, P_WRITERS, NOBODY),
     "attach an import's key": (
         lambda t: op(messages.Attach, t.name, "import", "attach"),
@@ -271,9 +268,9 @@ CHANGES = {
 # These change no ref, so one try with each token does.
 OF_THE_STORE = [
     tokens.Restrict("*"),
-    usage.GetUsage("token"),
-    usage.MeasureRefs("~"),
-    links.NamePlace("lab", "no place", 0),
+    tokens.GetUsage("token"),
+    tokens.MeasureRefs("~"),
+    audio.NamePlace("lab", "no place", 0),
     messages.Collect(-1),
     messages.AcceptRefs(),
     ReadLinks("", []),
@@ -294,11 +291,11 @@ OF_THE_STORE = [
 ]
 JOB = protocol.Job("nothing", "", "p", ("k",), b"")
 READS = [
-    links.ListPlaces(),
-    links.FindLinked("", 0),
-    links.ListUnread(""),
-    links.ListUnreadIds(""),
-    links.ListAllUnread(0),
+    audio.ListPlaces(),
+    audio.FindLinked("", 0),
+    audio.ListUnread(""),
+    audio.ListUnreadIds(""),
+    audio.ListAllUnread(0),
     messages.GetResult("x"),
     messages.GetRef("x"),
     messages.ListRefs("~", False),

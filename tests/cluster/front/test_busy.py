@@ -4,8 +4,8 @@ from types import SimpleNamespace
 
 import pytest
 
-from hedgerow.client.http.heads import Head
-from hedgerow.cluster.front.busy import SETTLING_SECONDS, BusyHint
+from hedgerow.client.http.connection import Head
+from hedgerow.cluster.front.routing_hints import SETTLING_SECONDS, BusyHint
 
 
 def front(count, leader=0, has_beat=True):

@@ -53,18 +53,18 @@ IN_A_RING = """
 import sys
 
 if sys.orig_argv[-1] == "template":
-    from hedgerow.cluster.front import admission, deputy
+    from hedgerow.cluster.front import admission, forwarding
     from hedgerow.cluster.journal.homes import ClusterCommitter
     from hedgerow.engine.operations import allowance
 
     async def land(self, proposal, land=ClusterCommitter.land):
         return None if allowance._has_deputy.get()() else await land(self, proposal)
 
-    def make(self, cluster, me, leader, active, make=deputy.Deputy.__init__):
+    def make(self, cluster, me, leader, active, make=forwarding.Deputy.__init__):
         nodes = list(cluster.nodes)
         make(self, cluster, me, lambda: nodes[nodes.index(me) - 1], active)
 
-    ClusterCommitter.land, deputy.Deputy.__init__, allowance.LONGEST_SECONDS = land, make, 0
+    ClusterCommitter.land, forwarding.Deputy.__init__, allowance.LONGEST_SECONDS = land, make, 0
     admission.SIZES["write"] = admission.SIZES["upload"] = 1, 128 << 20
     admission.Gate.weight = lambda self, size_bytes: self.capacity_bytes
 """

@@ -6,8 +6,7 @@ from time import monotonic, process_time
 
 import pytest
 
-from hedgerow.cluster.front.fullness import Clocks, held_up_seconds
-from hedgerow.cluster.front.gathering import OVERLOADED_CORES, Gathering
+from hedgerow.cluster.front.balancing import OVERLOADED_CORES, Clocks, Gathering, held_up_seconds
 from hedgerow.cluster.node.shared_memory import Loads, front_environments
 
 TICK = 0.25

@@ -14,8 +14,8 @@ import uvloop
 from hedgerow.client.http import remote
 from hedgerow.client.http.connection import Connection, writers_tls
 from hedgerow.cluster.calls.listener import Acceptor
+from hedgerow.cluster.front.balancing import Inbox
 from hedgerow.cluster.front.exchanges import Exchange
-from hedgerow.cluster.front.handover import Inbox
 from hedgerow.cluster.settings import secrets
 from hedgerow.errors import Unavailable
 from hedgerow.service.messages import DeleteBranch, GetResult

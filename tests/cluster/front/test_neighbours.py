@@ -17,15 +17,14 @@ import uvloop
 from hedgerow.api import limits
 from hedgerow.api.access import Caller
 from hedgerow.api.request import Request, RequestClass
-from hedgerow.client.http.connection import Connection
-from hedgerow.client.http.heads import Head
+from hedgerow.client.http.connection import Connection, Head
 from hedgerow.client.uploads import as_part
-from hedgerow.cluster.front import exchanges, server, slow_log, transfers
+from hedgerow.cluster.front import admission, exchanges, server, transfers
 from hedgerow.cluster.front.admission import GUEST_BYTES, SIZES, Gate, Place
 from hedgerow.cluster.settings import secrets
 from hedgerow.cluster.settings.config import Cluster, Node
-from hedgerow.service import messages, questions, registry, uploads, wire
-from hedgerow.util import memory, room
+from hedgerow.service import audio, messages, questions, registry, wire
+from hedgerow.util import memory, tasks
 from hedgerow.util.tasks import spawn
 
 MIB = 1 << 20
@@ -184,7 +183,7 @@ def test_the_largest_request_leaves_room_for_others():
         (questions.Sift("c", 0, b"", ["id"]), None, messages.Merge("a", "b", "merge", op_id="1"), None),
         (messages.CreateRef("pin", "p", "a", where=b"x", op_id="1"), None, messages.Describe("a"), None),
         (messages.Get("c", []), pa.table({"id": ["a"] * 99}), messages.Get("c", []), pa.table({"id": ["a"]})),
-        (uploads.PutPart("b"), PART, messages.ImportRows("b", op_id="1"), PART),
+        (audio.PutPart("b"), PART, messages.ImportRows("b", op_id="1"), PART),
         (messages.ImportRows("b", op_id="1"), ROWS, messages.ImportRows("b", op_id="2"), PART),
     ],
 )
@@ -226,9 +225,9 @@ async def test_an_answer_that_waits_on_the_disk_leaves_memory(lab):
 @on_uvloop
 async def test_uploads_that_stall_hold_nothing_and_arrive_whole(lab):
     async with lab(upload=(2, 6 * MIB)) as lab:
-        stalled = [await lab.ask("a", uploads.PutPart("b"), PART, withheld=MIB - 999 * n) for n in range(5)]
+        stalled = [await lab.ask("a", audio.PutPart("b"), PART, withheld=MIB - 999 * n) for n in range(5)]
         await until(lambda: lab.front._transfers._spooled_bytes > 5 * MIB and lab.is_idle())
-        assert (await lab.call("a", uploads.PutPart("b"), PART))[0] == 200
+        assert (await lab.call("a", audio.PutPart("b"), PART))[0] == 200
         for client, rest in stalled[1:]:
             await asyncio.get_running_loop().sock_sendall(client, rest)
             assert (await lab.answer(client))[0] == 200
@@ -240,7 +239,7 @@ async def test_with_no_room_on_the_disk_slow_clients_are_served_from_memory(lab,
     async with lab(scan=(2, 24 * MIB), upload=(2, 6 * MIB)) as lab:
         monkeypatch.setattr(transfers, "_LEFT_FREE_BYTES", 1 << 60)
         reader, _ = await lab.ask("a", READ)
-        writer, rest = await lab.ask("a", uploads.PutPart("b"), PART, withheld=MIB // 2)
+        writer, rest = await lab.ask("a", audio.PutPart("b"), PART, withheld=MIB // 2)
         await until(lambda: lab.started and not lab.front._transfers._moving)
         await asyncio.get_running_loop().sock_sendall(writer, rest)
         assert [await lab.answer(writer), await lab.answer(reader)] == [(200, None), (200, ROWS)]
@@ -262,9 +261,9 @@ async def test_a_read_stops_when_its_client_goes_and_a_write_goes_on(lab):
 
 @on_uvloop
 async def test_slow_requests_are_logged_with_where_they_waited_but_not_each_one(lab, monkeypatch, caplog):
-    monkeypatch.setattr(slow_log, "SLOW_SECONDS", 0.05)
-    monkeypatch.setattr(slow_log, "STUCK_SECONDS", 0.1)
-    caplog.set_level(logging.INFO, slow_log.__name__)
+    monkeypatch.setattr(admission, "SLOW_SECONDS", 0.05)
+    monkeypatch.setattr(admission, "STUCK_SECONDS", 0.1)
+    caplog.set_level(logging.INFO, admission.__name__)
     async with lab(ref=(1, MIB)) as lab:
         watching = asyncio.create_task(lab.front._slow.watch_forever())
         await lab.ask("stuck", messages.Describe("a"))
@@ -298,7 +297,7 @@ class Trickle:
         return self._real.recv_into(room[: MIB // 8])
 
 
-@pytest.mark.parametrize("sent, data", [(uploads.PutPart("b"), PART), (READ, None)])
+@pytest.mark.parametrize("sent, data", [(audio.PutPart("b"), PART), (READ, None)])
 @on_uvloop
 async def test_a_transfer_that_moves_outlasts_every_deadline(lab, monkeypatch, sent, data):
     monkeypatch.setattr(server, "LIFE_SECONDS", 0.02)
@@ -372,7 +371,7 @@ async def test_a_crowd_of_stalled_uploads_keeps_little_memory_each(lab, monkeypa
     monkeypatch.setattr(transfers, "_FEW_SPOOLS", 2)
     monkeypatch.setattr(exchanges, "STALLED_UPLOAD_SECONDS", 60)
     async with lab(upload=(2, 6 * MIB)) as lab:
-        stalled = [await lab.ask("a", uploads.PutPart("b"), PART, withheld=MIB) for _ in range(24)]
+        stalled = [await lab.ask("a", audio.PutPart("b"), PART, withheld=MIB) for _ in range(24)]
         await until(lambda: lab.front._transfers._spooled_bytes > 24 * MIB and lab.is_idle())
         assert sum(len(http._unfilled) for http in lab.front._working) < MIB
         await asyncio.get_running_loop().sock_sendall(*stalled[-1])
@@ -428,7 +427,7 @@ async def test_small_requests_that_read_much_wait_for_room(lab, monkeypatch, ask
     async def serve(engine, coordinator, caller, request, data):
         if caller.token == "large":
             for size_bytes in MIB, 8 * MIB, 100 * MIB:
-                await room.wait_for(size_bytes)
+                await tasks.wait_for(size_bytes)
             reading.append(request)
             await lab.may_end.wait()
         return None, None

@@ -6,7 +6,7 @@ from functools import partial
 import pytest
 
 from hedgerow.client.reading import streams
-from hedgerow.util.pace import Pace
+from hedgerow.util.tasks import Pace
 
 
 @pytest.mark.parametrize("is_wanted, most_in_a_turn", [(False, 8), (True, 1)])

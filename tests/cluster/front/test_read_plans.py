@@ -29,7 +29,7 @@ from hedgerow.cluster.front.ranges import Seals
 from hedgerow.errors import Unauthorized
 from hedgerow.format.payloads import LARGE_BYTES
 from hedgerow.service import messages
-from hedgerow.service.ranges import PLAN, planned_bytes
+from hedgerow.service.audio import PLAN, planned_bytes
 from hedgerow.service.tokens import CreateToken, GetTokenRevision, RevokeToken, digest_of
 
 NAME = bytes(range(24))

@@ -14,10 +14,10 @@ import hedgerow
 from hedgerow import Conflict, InvalidInput, Unauthorized
 from hedgerow.api.limits import short_commit_id
 from hedgerow.cli import main
-from hedgerow.client.op_ids import signed
+from hedgerow.client.session import signed
 from hedgerow.format import keyed_rows
 from hedgerow.service import messages
-from hedgerow.service.uploads import ImportKeyed
+from hedgerow.service.audio import ImportKeyed
 
 CLIP = os.urandom(600_000)
 

@@ -10,7 +10,7 @@ from hedgerow import Unauthorized
 from hedgerow.api.access import Caller
 from hedgerow.service import handlers, registry  # noqa: F401
 from hedgerow.service.messages import Operation
-from hedgerow.service.screening import NAMING
+from hedgerow.service.registry import NAMING
 
 NO_REFS = {
     "after",

@@ -16,11 +16,11 @@ import pytest
 import uvloop
 
 from hedgerow.client.http.connection import Connection
-from hedgerow.cluster.calls import dialling, listener, transports
+from hedgerow.cluster.calls import listener, transports
 from hedgerow.cluster.calls.listener import Acceptor
 from hedgerow.cluster.front.exchanges import Exchange
 from hedgerow.cluster.settings import secrets
-from hedgerow.util import ciphers
+from hedgerow.util import tls as util_tls
 
 
 @pytest.fixture
@@ -151,7 +151,7 @@ def test_neither_end_of_a_connection_waits_to_fill_a_packet(keys, has_tls):
 
         with closing(Acceptor(Server, "127.0.0.1", 0, keys.server_context() if has_tls else None)) as port:
             tls = keys.client_context() if has_tls else None
-            dialled, _ = await dialling.dial(
+            dialled, _ = await transports.dial(
                 asyncio.Protocol, "localhost", port._socket.getsockname()[1], tls
             )
             for end in (await accepted, dialled):
@@ -172,7 +172,7 @@ def test_a_dial_that_is_cancelled_as_it_ends_leaves_the_socket_to_its_transport(
 
         async def dial(port):
             try:
-                await dialling.dial(Cancelling, "localhost", port, keys.client_context())
+                await transports.dial(Cancelling, "localhost", port, keys.client_context())
             except asyncio.CancelledError:
                 descriptors.append(made[0].get_extra_info("socket").fileno())
                 made[0].abort()
@@ -188,9 +188,9 @@ def test_a_dial_that_is_cancelled_as_it_ends_leaves_the_socket_to_its_transport(
 @pytest.mark.skipif(not transports.IS_NATIVE, reason="this Python's OpenSSL cannot be reached")
 @pytest.mark.parametrize("is_chacha_quicker", [False, True])
 def test_a_node_chooses_the_quicker_cipher_and_disables_none(keys, monkeypatch, is_chacha_quicker):
-    assert 0 < ciphers._record_seconds(b"aes-256-gcm") < ciphers._record_seconds(b"no such cipher")
-    monkeypatch.setattr(ciphers, "_is_chacha_quicker", lambda: is_chacha_quicker)
-    tls, up, down = ciphers.with_quicker_cipher(keys.server_context()), ssl.MemoryBIO(), ssl.MemoryBIO()
+    assert 0 < util_tls._record_seconds(b"aes-256-gcm") < util_tls._record_seconds(b"no such cipher")
+    monkeypatch.setattr(util_tls, "_is_chacha_quicker", lambda: is_chacha_quicker)
+    tls, up, down = util_tls.with_quicker_cipher(keys.server_context()), ssl.MemoryBIO(), ssl.MemoryBIO()
     client = keys.client_context().wrap_bio(down, up, server_hostname="localhost")
     for end in [client, tls.wrap_bio(up, down, server_side=True)] * 2:
         with suppress(ssl.SSLWantReadError):

@@ -9,7 +9,7 @@ from click.testing import CliRunner
 import hedgerow
 from hedgerow import Unauthorized
 from hedgerow.cli import main
-from hedgerow.client import op_ids
+from hedgerow.client import session
 from hedgerow.client.session import Session
 from hedgerow.cluster.front.access import FRESH_SECONDS
 from hedgerow.service.tokens import ListTokens
@@ -127,7 +127,7 @@ def test_limits_are_listed_and_nonsense_is_refused(token, n):
 
 
 def test_a_commit_names_its_token_whatever_the_client_says(shared_cluster, token, n, monkeypatch):
-    monkeypatch.setattr(op_ids, "_author", lambda: "the boss")
+    monkeypatch.setattr(session, "_author", lambda: "the boss")
     secret = token("create", n.intern, "--access", "write")["token"]
     store = hedgerow.connect(shared_cluster["url"], secret)
     store.create_branch(n.main).import_rows(ROW)

@@ -12,8 +12,8 @@ from hedgerow.cluster.journal.consensus.key_map import KeyMap
 from hedgerow.cluster.journal.consensus.member import Member
 from hedgerow.cluster.journal.consensus.messages import Poll, Snapshot
 from hedgerow.cluster.journal.disk import Disk
+from hedgerow.cluster.journal.messaging import Transfers
 from hedgerow.cluster.journal.runner import Runner
-from hedgerow.cluster.journal.transfers import Transfers
 
 
 @pytest.mark.parametrize(

@@ -5,16 +5,16 @@ import time
 
 from refs_rig import with_rig
 
-from hedgerow.cluster.journal import holds
+from hedgerow.cluster.journal import stalls
 from hedgerow.cluster.journal.consensus.key_map import PAGE_ROWS
 
 
 def test_work_is_a_hold_and_a_pause_is_none(caplog):
     async def main():
-        watch = holds.Holds()
+        watch = stalls.Holds()
         time.sleep(0.3)
         await asyncio.sleep(0.05)
-        assert watch.longest_seconds < holds.MOST_SECONDS and not caplog.records
+        assert watch.longest_seconds < stalls.MOST_SECONDS and not caplog.records
         began = time.process_time()
         while time.process_time() < began + 0.3:
             pass
@@ -45,4 +45,4 @@ async def test_a_long_scan_is_of_one_instant_while_commits_go_on(rig):
         : 2 * PAGE_ROWS + 1
     ]
     hopping.cancel()
-    assert 0 < (await rig.member("a")).held_seconds < holds.MOST_SECONDS
+    assert 0 < (await rig.member("a")).held_seconds < stalls.MOST_SECONDS

@@ -14,8 +14,7 @@ from refs_rig import eventually, with_rig
 import hedgerow
 from hedgerow.cluster import local
 from hedgerow.cluster.journal import JournalRefs
-from hedgerow.cluster.journal.homes import ClusterCommitter, log_entries
-from hedgerow.cluster.journal.log_calls import ENTRIES
+from hedgerow.cluster.journal.homes import ENTRIES, ClusterCommitter, log_entries
 from hedgerow.cluster.journal.protocol import NOT_LEADING
 from hedgerow.engine.data.segment_log import BLOCK, Fence, Log
 from hedgerow.errors import Unavailable

@@ -9,7 +9,7 @@ from refs_rig import eventually, outrun_the_batches, with_rig
 
 from hedgerow.cluster.journal import JournalRefs
 from hedgerow.cluster.journal.protocol import NOT_LEADING
-from hedgerow.cluster.settings import ports
+from hedgerow.cluster.settings import setup
 from hedgerow.errors import Unavailable
 from hedgerow.storage.folder_refs.sqlite import SqliteRefs
 from hedgerow.storage.refs import BULK_KEYS, Entry, scan_prefix
@@ -128,7 +128,7 @@ async def test_a_caller_with_the_old_cluster_file_finds_a_leader_at_a_new_addres
     await rig.write()
     rig.kill("c")
     rig.wipe("c")
-    rig.edit(f"port = {rig.cluster.node('c').ports['front']}", f"port = {ports.reserve(rig.folder, 1)[0]}")
+    rig.edit(f"port = {rig.cluster.node('c').ports['front']}", f"port = {setup.reserve(rig.folder, 1)[0]}")
     await rig.serve()
 
     if (leader := await rig.leader()) != "c":  # Leave it the best journal of the two that can elect.

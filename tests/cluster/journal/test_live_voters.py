@@ -11,7 +11,7 @@ from hedgerow.cluster.map import changes
 from hedgerow.cluster.map.record import Machine
 from hedgerow.cluster.node.map_copies import connect, saved_map
 from hedgerow.cluster.node.operator import recover
-from hedgerow.cluster.settings import config, ports, seeds
+from hedgerow.cluster.settings import config, setup
 
 
 async def hand_a_over_to_d(rig):
@@ -71,14 +71,14 @@ async def test_founders_that_all_have_old_disks_give_way_to_a_later_voter(rig):
 async def add_b_and_c(rig, peers):
     new = [
         Machine(f"{name}+0000000a", name, "127.0.0.1", port, "")
-        for name, port in zip("bc", ports.reserve(rig.folder, 2), strict=True)
+        for name, port in zip("bc", setup.reserve(rig.folder, 2), strict=True)
     ]
     await answered(peers.live.change, lambda it: it if it.named("b") else changes.reshaped(it, new))
     entries = {
         it.id: {"name": it.name, "host": it.host, "port": it.port, "data": it.name, "serial": "0000000a"}
         for it in new
     }
-    seeds.rewrite(rig.file, {"a": {}, **entries})
+    setup.rewrite(rig.file, {"a": {}, **entries})
     rig.cluster, note = config.load(rig.file), rig.secrets.folder / "voters-term"
     await rig.serve("abc")
 

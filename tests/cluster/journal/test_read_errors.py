@@ -6,7 +6,7 @@ from pathlib import Path
 
 import pytest
 
-from hedgerow.cluster.journal import rereading
+from hedgerow.cluster.journal import disk
 from hedgerow.cluster.journal.consensus import files
 from hedgerow.errors import Unavailable
 from hedgerow.storage.refs import Entry
@@ -34,7 +34,7 @@ def errors(monkeypatch):
 
 def test_one_error_changes_nothing(folder, errors):
     errors.append(errno.EIO)
-    loaded, saved, is_unreadable = rereading.load(folder)
+    loaded, saved, is_unreadable = disk.load(folder)
     loaded.close()
     assert (loaded.damage, saved.standing.is_sound, list(saved.rows), is_unreadable) == (
         None,
@@ -45,17 +45,17 @@ def test_one_error_changes_nothing(folder, errors):
 
 
 def test_the_member_starts_again_once_the_errors_end(folder, errors, monkeypatch):
-    monkeypatch.setattr(rereading, "RETRY_SECONDS", 0)
+    monkeypatch.setattr(disk, "RETRY_SECONDS", 0)
     errors += [errno.EIO] * 5
-    loaded, saved, is_unreadable = rereading.load(folder)
+    loaded, saved, is_unreadable = disk.load(folder)
     assert is_unreadable and not saved.standing.is_sound
     with pytest.raises(Unavailable, match="can be read again"):
-        asyncio.run(rereading.watch(folder, loaded))
+        asyncio.run(disk.watch(folder, loaded))
     assert not errors
 
 
 def test_real_damage_stays(folder):
     for path in folder.iterdir():
         path.write_bytes(b"damaged" * 9)
-    loaded, saved, is_unreadable = rereading.load(folder)
+    loaded, saved, is_unreadable = disk.load(folder)
     assert loaded.damage and not saved.standing.is_sound and not is_unreadable

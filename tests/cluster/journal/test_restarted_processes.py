@@ -7,7 +7,7 @@ import signal
 import pytest
 from refs_rig import eventually, with_rig
 
-from hedgerow.cluster.journal.departures import has_ended
+from hedgerow.cluster.journal.messaging import has_ended
 
 
 async def restart_the_journal(rig, name):

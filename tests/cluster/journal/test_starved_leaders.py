@@ -7,7 +7,7 @@ from types import SimpleNamespace
 import pytest
 from refs_rig import eventually, with_rig
 
-from hedgerow.cluster.journal.starvation import LEAST_SHARE, Starvation, calm_seconds, should_resign
+from hedgerow.cluster.journal.stalls import LEAST_SHARE, Starvation, calm_seconds, should_resign
 
 
 @pytest.mark.parametrize(

@@ -4,7 +4,7 @@ from pathlib import Path
 from msgspec.structs import replace
 
 from hedgerow.cluster.map import changes
-from hedgerow.cluster.map.first import first_map
+from hedgerow.cluster.map.cluster_file import first_map
 from hedgerow.cluster.map.record import Machine, Share
 from hedgerow.cluster.settings import config
 

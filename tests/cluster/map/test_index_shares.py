@@ -11,9 +11,9 @@ from hedgerow.cluster.calls.peers import Peers
 from hedgerow.cluster.map import changes
 from hedgerow.cluster.map.record import Machine, Map, Share
 from hedgerow.cluster.map.shares import Fitness, divided, planned, stepped
-from hedgerow.cluster.settings import ports, setup
+from hedgerow.cluster.settings import setup
 from hedgerow.errors import Unavailable
-from hedgerow.index.slots import ALL, members
+from hedgerow.index.interface import ALL, members
 
 
 def step(map, fitness):
@@ -54,7 +54,7 @@ def test_after_any_change_the_shares_settle_in_two_steps_on_three_zones(seed):
 def test_a_node_whose_index_has_ended_is_not_suspect(tmp_path):
     nodes = [
         {"name": f"n{at}", "host": "127.0.0.1", "port": port, "data": f"n{at}"}
-        for at, port in enumerate(ports.reserve(tmp_path, 3))
+        for at, port in enumerate(setup.reserve(tmp_path, 3))
     ]
     cluster = setup.create(tmp_path, {}, nodes)
 

@@ -4,11 +4,10 @@ import pytest
 from map_rig import cluster_file, grown, machine, map_of, settled, zoned
 
 from hedgerow.cluster.map import changes
-from hedgerow.cluster.map.room import Room, _shares
-from hedgerow.cluster.map.safety import Condition, objection
+from hedgerow.cluster.map.safety import Condition, Room, _shares, objection
 from hedgerow.cluster.node.status import NodeReport, spare_failures
 from hedgerow.cluster.replicas.messages import NodeStatus
-from hedgerow.cluster.replicas.repair.rooms import room_in
+from hedgerow.cluster.replicas.repair.placing import room_in
 
 STATES = {"silent": Condition(), "emptied": Condition(works=True), "read_only": Condition(holds=True)}
 

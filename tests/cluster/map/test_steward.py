@@ -6,11 +6,10 @@ import pytest
 from map_rig import cluster_file, grown, machine, map_of, settled, zoned
 
 from hedgerow.cluster.map import changes
-from hedgerow.cluster.map.first import first_map
+from hedgerow.cluster.map.cluster_file import first_map
 from hedgerow.cluster.map.live import LiveMap, MemorySource
 from hedgerow.cluster.map.record import Machine
-from hedgerow.cluster.map.room import Room
-from hedgerow.cluster.map.safety import Condition
+from hedgerow.cluster.map.safety import Condition, Room
 from hedgerow.cluster.node.migration import last_file
 from hedgerow.cluster.node.steward import Steward
 from hedgerow.errors import Unavailable

@@ -10,7 +10,7 @@ from msgspec.structs import replace
 
 from hedgerow.api.hosts import MapNews
 from hedgerow.backup.cut import read_all
-from hedgerow.cluster.front.map_news import Herald
+from hedgerow.cluster.front.routing_hints import Herald
 from hedgerow.cluster.map import changes
 from hedgerow.cluster.map.live import LiveMap
 from hedgerow.cluster.map.stored import StoredMap

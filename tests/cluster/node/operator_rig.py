@@ -17,7 +17,7 @@ from refs_rig import group_members
 import hedgerow
 from hedgerow.cli.status import _state
 from hedgerow.cluster import local
-from hedgerow.cluster.settings import ports, setup
+from hedgerow.cluster.settings import setup
 
 
 def eventually(read, is_right=bool):
@@ -33,7 +33,7 @@ class Site:
 
     def __init__(self, folder, names, zones=None, **settings):
         self.folder, self.file = folder, folder / setup.CLUSTER_FILE
-        self._ports = iter(ports.reserve(folder, len(names) + 2))
+        self._ports = iter(setup.reserve(folder, len(names) + 2))
         setup.create(folder, {"cores": 1, **settings}, [self._entry(name) for name in names], zones)
         self.read_file()
         self.token = local.up(folder)["token"]

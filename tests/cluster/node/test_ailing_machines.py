@@ -7,12 +7,11 @@ from types import SimpleNamespace
 import pytest
 from world import SimulatedLoop
 
-from hedgerow.cluster.calls.delays import Delay
-from hedgerow.cluster.calls.peers import Peers
+from hedgerow.cluster.calls.peers import Delay, Peers
 from hedgerow.cluster.indexing.holders import Ask, Holders
 from hedgerow.cluster.indexing.protocol import Part
 from hedgerow.cluster.journal import JournalRefs
-from hedgerow.cluster.replicas.load import Load
+from hedgerow.cluster.replicas.placement import Load
 from hedgerow.cluster.settings import setup
 from hedgerow.errors import Unavailable
 from hedgerow.storage.objects import Absent

@@ -9,7 +9,7 @@ from refs_rig import with_rig
 
 from hedgerow.cli import main
 from hedgerow.cluster.map.changes import coded_from_the_start
-from hedgerow.cluster.map.first import first_map
+from hedgerow.cluster.map.cluster_file import first_map
 from hedgerow.cluster.map.record import SLOTS
 from hedgerow.cluster.settings import config
 

@@ -10,7 +10,7 @@ from refs_rig import answered, eventually, with_rig
 from hedgerow.cluster.map import changes
 from hedgerow.cluster.map.record import Machine
 from hedgerow.cluster.node.map_copies import connect
-from hedgerow.cluster.settings import config, ports, seeds
+from hedgerow.cluster.settings import config, setup
 
 SERIAL = "0000000a"
 
@@ -21,8 +21,8 @@ async def test_a_caller_that_dialled_just_before_does_not_hear_of_the_old_machin
     peers, _ = connect(rig.cluster, rig.cluster.node("a"))
     rig.push_async_callback(peers.close)
     await answered(peers.live.source.establish, peers.live.map)
-    new = Machine(f"b+{SERIAL}", "b", "127.0.0.1", *ports.reserve(rig.folder, 1), "")
-    seeds.rewrite(rig.file, {"a": {}, "b": {"name": "b", "host": new.host, "port": new.port, "data": "b"}})
+    new = Machine(f"b+{SERIAL}", "b", "127.0.0.1", *setup.reserve(rig.folder, 1), "")
+    setup.rewrite(rig.file, {"a": {}, "b": {"name": "b", "host": new.host, "port": new.port, "data": "b"}})
     rig.cluster = config.load(rig.file)
     rig.start("b")
     await rig.waits("b", "cluster add")

@@ -13,7 +13,7 @@ from refs_rig import eventually, with_rig
 
 from hedgerow.cluster.node.migration import dump
 from hedgerow.cluster.node.migration.etcd import Client, find_etcd
-from hedgerow.cluster.settings import config, ports
+from hedgerow.cluster.settings import config, setup
 from hedgerow.errors import Unavailable
 from hedgerow.util.tls import client_tls
 
@@ -65,7 +65,7 @@ async def test_the_refs_of_the_old_release_move_out_of_it_once(rig, is_interrupt
         (rig.folder / node.name).mkdir()
         (rig.folder / node.name / f"joined.{rig.secrets.cluster_id}.{node.zone}-of-3").touch()
     rig.save_disk("a")
-    _, url = await plain_etcd(rig, theirs, *ports.reserve(rig.folder, 1))
+    _, url = await plain_etcd(rig, theirs, *setup.reserve(rig.folder, 1))
     use(rig, endpoints=[url])
     if is_interrupted:
         rig.start(

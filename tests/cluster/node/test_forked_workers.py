@@ -14,7 +14,7 @@ from operator_rig import eventually
 
 import hedgerow
 from hedgerow.cluster import local
-from hedgerow.cluster.calls.traffic import traffic_of
+from hedgerow.cluster.calls.frames import traffic_of
 
 ROLES = {"front", "blobs", "index", "home", "keeper", "journal"}
 INSTALLED = """

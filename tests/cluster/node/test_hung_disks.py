@@ -12,7 +12,7 @@ from operator_rig import eventually
 from hedgerow.api.hosts import NODE_PROTOCOL
 from hedgerow.cli.status import _state
 from hedgerow.cluster.calls import peers
-from hedgerow.cluster.map.first import first_map
+from hedgerow.cluster.map.cluster_file import first_map
 from hedgerow.cluster.map.live import LiveMap
 from hedgerow.cluster.node.disk_watch import DiskWatch, can_be_spared
 from hedgerow.cluster.node.protocol import Status

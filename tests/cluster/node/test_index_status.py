@@ -12,7 +12,7 @@ from msgspec.structs import asdict
 from hedgerow.api.hosts import NODE_PROTOCOL
 from hedgerow.cli.status import _state
 from hedgerow.cluster.journal import Status
-from hedgerow.cluster.map.first import first_map
+from hedgerow.cluster.map.cluster_file import first_map
 from hedgerow.cluster.map.live import LiveMap
 from hedgerow.cluster.node import protocol, status
 from hedgerow.cluster.settings import config

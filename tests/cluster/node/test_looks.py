@@ -8,8 +8,7 @@ import pytest
 
 from hedgerow.cluster.node import identity as watching
 from hedgerow.cluster.node import shared_memory
-from hedgerow.engine.identity import Identity
-from hedgerow.engine.incarnation import Incarnation
+from hedgerow.engine.identity import Identity, Incarnation
 from hedgerow.format.marks import History, Mark
 
 

@@ -3,7 +3,7 @@
 import subprocess
 import sys
 
-from hedgerow.cluster.settings import ports, setup
+from hedgerow.cluster.settings import setup
 
 WITHOUT_IT = """
 import runpy
@@ -14,7 +14,7 @@ runpy.run_module("hedgerow", run_name="__main__")
 
 
 def test_a_node_of_five_says_so_before_it_writes_anything(tmp_path):
-    entries = zip("abcde", ports.reserve(tmp_path, 5), strict=True)
+    entries = zip("abcde", setup.reserve(tmp_path, 5), strict=True)
     setup.create(
         tmp_path, {}, [{"name": it, "host": "127.0.0.1", "port": port, "data": it} for it, port in entries]
     )

@@ -17,7 +17,7 @@ from hedgerow.cluster.node.folder import FolderLock
 from hedgerow.cluster.node.protocol import RESTART, Status
 from hedgerow.cluster.node.status import Survey
 from hedgerow.cluster.node.supervisor import _Supervisor
-from hedgerow.cluster.settings import passing, setup
+from hedgerow.cluster.settings import config, setup
 from hedgerow.errors import Unavailable
 from hedgerow.storage import mounts, syncing
 from hedgerow.storage.folder import FolderObjects
@@ -45,7 +45,7 @@ def anchor(data, lock, tmp_path, monkeypatch):
     monkeypatch.setattr(syncing, "time", SimpleNamespace(sleep=lambda _: anchor.judge(True)))
     for name, value in anchor.environment.items():
         monkeypatch.setenv(name, value)
-    passing.passed_cluster(str(tmp_path / "etc" / setup.CLUSTER_FILE), "a")
+    config.passed_cluster(str(tmp_path / "etc" / setup.CLUSTER_FILE), "a")
     return anchor
 
 

@@ -16,8 +16,8 @@ from test_status import answer, eventually
 
 import hedgerow
 from hedgerow.cli import main
-from hedgerow.cluster import local, restarts
-from hedgerow.cluster.map.first import first_map
+from hedgerow.cluster import local, upgrades
+from hedgerow.cluster.map.cluster_file import first_map
 from hedgerow.cluster.node import protocol
 from hedgerow.cluster.node.status import NodeReport
 from hedgerow.cluster.settings import setup
@@ -86,7 +86,7 @@ def test_no_node_is_stopped_unless_the_others_count(folder, monkeypatch):
     os.killpg(first["pid"], signal.SIGKILL)
     eventually(lambda: psutil.pid_exists(first["pid"]), lambda it: not it)
     with monkeypatch.context() as patch:
-        patch.setattr(restarts, "_SPARE_SECONDS", 0)
+        patch.setattr(upgrades, "_SPARE_SECONDS", 0)
         for names in [], ["node2"]:
             code, said, restarted = restart(folder, *names)
             assert (code, restarted) == (4, set()) and "node1 is down" in said

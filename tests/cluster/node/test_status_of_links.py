@@ -20,13 +20,13 @@ from hedgerow.cli.status import _state
 from hedgerow.cluster import local
 from hedgerow.cluster.calls.peers import Peers
 from hedgerow.cluster.calls.serving import serve
-from hedgerow.cluster.map.first import first_map
+from hedgerow.cluster.map.cluster_file import first_map
 from hedgerow.cluster.node import admission, supervisor
 from hedgerow.cluster.node.protocol import Supervisors
 from hedgerow.cluster.node.reach import REACH, Prober
 from hedgerow.cluster.node.status import NodeReport, Survey, spare_failures
 from hedgerow.cluster.replicas.store import open_bucket, open_objects
-from hedgerow.cluster.settings import config, ports, setup
+from hedgerow.cluster.settings import config, setup
 from hedgerow.cluster.settings.secrets import Secrets
 from hedgerow.errors import InvalidInput, Unavailable
 from hedgerow.storage.objects import object_name
@@ -36,7 +36,7 @@ from garage_server import GARAGE, _run, garage
 
 
 def create(folder, names):
-    pairs = zip(names, ports.reserve(folder, len(names)), strict=True)
+    pairs = zip(names, setup.reserve(folder, len(names)), strict=True)
     nodes = [{"name": name, "host": "127.0.0.1", "port": port, "data": name} for name, port in pairs]
     return setup.create(folder, {"cores": 1}, nodes)
 
@@ -59,7 +59,7 @@ def moved(cluster, name, role, port):
 
 @pytest.mark.parametrize("role", [None, *config.ROLES[1:]])
 def test_one_closed_port_between_two_other_nodes_allows_no_failure(tmp_path, role):
-    cluster, [closed] = create(tmp_path, "abc"), ports.reserve(tmp_path, 1)
+    cluster, [closed] = create(tmp_path, "abc"), setup.reserve(tmp_path, 1)
 
     async def main():
         async with AsyncExitStack() as stack:

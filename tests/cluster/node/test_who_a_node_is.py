@@ -11,8 +11,7 @@ from msgspec.structs import replace
 from hedgerow import InvalidInput
 from hedgerow.cluster.local import Local
 from hedgerow.cluster.map import changes
-from hedgerow.cluster.map.entries import entry_ids
-from hedgerow.cluster.map.first import first_map, machine_of
+from hedgerow.cluster.map.cluster_file import entry_ids, first_map, machine_of
 from hedgerow.cluster.map.live import LiveMap
 from hedgerow.cluster.node import admission, map_copies, supervisor
 from hedgerow.cluster.node.folder import Folder, FolderLock

@@ -9,7 +9,7 @@ import pytest
 import uvloop
 
 from hedgerow.cluster.calls.serving import serve
-from hedgerow.cluster.settings import ports, setup
+from hedgerow.cluster.settings import setup
 
 DIALS, TURNS = 100, 20
 
@@ -17,7 +17,7 @@ DIALS, TURNS = 100, 20
 @pytest.mark.parametrize("role, most_a_turn", [("journal", 6), ("blobs", DIALS)])
 def test_a_peer_port_takes_all_waiting_dials_in_a_few_turns(tmp_path, role, most_a_turn):
     """The handshakes of one turn hold the loop, which a journal's must not be for long."""
-    (port,) = ports.reserve(tmp_path, 1)
+    (port,) = setup.reserve(tmp_path, 1)
     cluster = setup.create(tmp_path, {}, [{"name": "a", "host": "127.0.0.1", "port": port, "data": "a"}])
 
     async def main():

@@ -8,7 +8,7 @@ from unittest.mock import AsyncMock
 import pytest
 from replica_rig import ALONE
 
-from hedgerow.cluster.replicas import deletions
+from hedgerow.cluster.replicas import notes
 from hedgerow.cluster.replicas.disk import Disk
 from hedgerow.cluster.replicas.repair.catalog import Catalog, CopiesLost
 from hedgerow.cluster.settings import config
@@ -40,7 +40,7 @@ def test_a_deletion_is_noted_though_no_block_is_free(disk, catalog, monkeypatch)
     kept, *gone = CLIPS
     disk.tidy_deletions()
     with monkeypatch.context() as patch:
-        patch.setattr(deletions.Deletions, "_append", no_room)
+        patch.setattr(notes.Deletions, "_append", no_room)
         for name in gone:
             asyncio.run(disk.delete([name]))
         disk.tidy_deletions()
@@ -57,9 +57,9 @@ def test_a_deletion_is_noted_though_no_block_is_free(disk, catalog, monkeypatch)
 
 
 def test_with_no_room_held_either_it_is_noted_in_the_room_that_it_frees(disk, catalog, monkeypatch):
-    append = deletions.Deletions._append
+    append = notes.Deletions._append
     monkeypatch.setattr(
-        deletions.Deletions, "_append", lambda *it: (no_room if disk.objects.list_names(1) else append)(*it)
+        notes.Deletions, "_append", lambda *it: (no_room if disk.objects.list_names(1) else append)(*it)
     )
     asyncio.run(disk.delete(list(CLIPS)))
     catalog.scan(ALONE, {})

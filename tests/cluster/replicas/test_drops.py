@@ -1,6 +1,6 @@
 from pathlib import Path
 
-from hedgerow.cluster.replicas.repair.drops import Drops
+from hedgerow.cluster.replicas.repair.catalog import Drops
 
 
 def test_two_processes_can_leave_orders_at_once(tmp_path, monkeypatch):

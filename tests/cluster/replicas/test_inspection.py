@@ -6,7 +6,7 @@ from types import SimpleNamespace
 
 from hedgerow.cluster.replicas.disk import Disk
 from hedgerow.cluster.replicas.holder import Holder
-from hedgerow.storage.coding.keys import WHOLE
+from hedgerow.storage.coding.fragments import WHOLE
 from hedgerow.storage.objects import object_name
 
 

@@ -9,7 +9,7 @@ from types import SimpleNamespace
 import pytest
 from replica_rig import with_rig
 
-from hedgerow.cluster.worker import cycles
+from hedgerow.cluster.worker import memory
 from hedgerow.storage.folder import FolderObjects
 from hedgerow.storage.objects import object_name
 
@@ -56,7 +56,7 @@ def test_a_few_large_objects_in_a_cycle_are_freed(age, monkeypatch):
         pass
 
     async def main():
-        collecting = asyncio.create_task(cycles.collect_cycles())
+        collecting = asyncio.create_task(memory.collect_cycles())
         await asyncio.sleep(0)
         alive = weakref.ref(cycle := Cycle())
         if age == "old":
@@ -71,8 +71,8 @@ def test_a_few_large_objects_in_a_cycle_are_freed(age, monkeypatch):
         collecting.cancel()
 
     for name, value in {"_SECONDS": 0.01, "_GROWTH_SHARE": 0, "_LEAST_GROWTH_BYTES": 1 << 20}.items():
-        monkeypatch.setattr(cycles, name, value)
-    monkeypatch.setattr(cycles, "_FRUITLESS_SHARE", 1e-9 if age == "set aside" else 1)
-    monkeypatch.setattr(cycles, "psutil", SimpleNamespace(Process=Process))
+        monkeypatch.setattr(memory, name, value)
+    monkeypatch.setattr(memory, "_FRUITLESS_SHARE", 1e-9 if age == "set aside" else 1)
+    monkeypatch.setattr(memory, "psutil", SimpleNamespace(Process=Process))
     tracemalloc.start()
     asyncio.run(main())

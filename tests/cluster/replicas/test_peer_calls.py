@@ -15,10 +15,9 @@ import pytest
 from replica_rig import eventually, with_rig
 
 from hedgerow.cluster.calls import serving
-from hedgerow.cluster.calls.frames import Kind, greeting
+from hedgerow.cluster.calls.frames import Kind, Traffic, Waits, greeting, traffic_of, waits
 from hedgerow.cluster.calls.link import PING_SECONDS, QUIET_SECONDS, Declined, Link
 from hedgerow.cluster.calls.peers import ranked
-from hedgerow.cluster.calls.traffic import Traffic, Waits, traffic_of, waits
 from hedgerow.cluster.settings.secrets import Secrets
 from hedgerow.errors import Unavailable
 from hedgerow.storage.hedging import Hedging, first_answer

@@ -6,7 +6,7 @@ from contextlib import closing
 import pytest
 from replica_rig import eventually, with_rig
 
-from hedgerow.cluster.replicas.repair import feed, keeper
+from hedgerow.cluster.replicas.repair import census, keeper
 from hedgerow.cluster.replicas.repair.catalog import Catalog
 from hedgerow.cluster.settings import config
 from hedgerow.errors import InvalidInput, Unavailable
@@ -25,7 +25,7 @@ async def assert_never_absent(rig, name):
 
 @with_rig
 async def test_an_empty_disk_is_refilled(rig, monkeypatch):
-    monkeypatch.setattr(feed, "PAGE_NAMES", 16)
+    monkeypatch.setattr(census, "PAGE_NAMES", 16)
     rig.describe("a b c")
     await rig.start()
     stored = await rig.fill(50, epoch=1) | await rig.fill(50, epoch=2)
@@ -269,7 +269,7 @@ def test_the_last_machine_of_a_zone_cannot_retire_alone(tmp_path):
 
 @with_rig
 async def test_an_emptied_node_stores_each_copy_once(rig, monkeypatch):
-    monkeypatch.setattr(feed, "PAGE_NAMES", 1000)
+    monkeypatch.setattr(census, "PAGE_NAMES", 1000)
     rig.describe("a b c")
     stored = {object_name(1, data): data for data in (rig.random.randbytes(100) for _ in range(4000))}
     for node in "bc":

@@ -5,7 +5,7 @@ from replica_rig import eventually, with_rig
 
 from hedgerow.cluster.replicas import asking, open_objects, rounds
 from hedgerow.errors import Unavailable
-from hedgerow.storage import cold
+from hedgerow.storage import urgency
 from hedgerow.storage.copies import Copies, verify_copies
 from hedgerow.storage.folder import FolderObjects
 from hedgerow.storage.gathering import get_many
@@ -166,12 +166,12 @@ async def test_full_disks_take_only_the_puts_that_may_use_the_reserve(rig, monke
 @pytest.mark.parametrize("is_cold", [True, False])
 @with_rig
 async def test_an_object_is_cold_on_every_disk_or_on_none(rig, monkeypatch, is_cold):
-    direct, write_start = [], cold.write_start
-    monkeypatch.setattr(cold, "write_start", lambda *given: direct.append(1) or write_start(*given))
+    direct, write_start = [], urgency.write_start
+    monkeypatch.setattr(urgency, "write_start", lambda *given: direct.append(1) or write_start(*given))
     rig.describe("a b c")
     await rig.start(keeper=False)
     name = object_name(1, data := b"audio" * records.LARGEST_BYTES)
-    with cold.putting_cold(is_cold):
+    with urgency.putting_cold(is_cold):
         await rig.objects_on("a").put(name, data)
 
     async def is_everywhere():

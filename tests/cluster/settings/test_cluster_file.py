@@ -8,9 +8,9 @@ from click.testing import CliRunner
 from cryptography import x509
 
 from hedgerow.cli import main
-from hedgerow.cluster.map.first import first_map
+from hedgerow.cluster.map.cluster_file import first_map
 from hedgerow.cluster.node.folder import Folder
-from hedgerow.cluster.settings import config, ports, secrets, setup
+from hedgerow.cluster.settings import config, secrets, setup
 from hedgerow.errors import InvalidInput
 
 
@@ -143,7 +143,7 @@ def test_a_folder_is_refused_by_another_cluster_or_zone(tmp_path):
 def test_reserved_ports_are_not_handed_out_again(tmp_path):
     owner = tmp_path / "owner"
     owner.touch()
-    blocks = ports.reserve(owner, 100) + ports.reserve(owner, 100)
+    blocks = setup.reserve(owner, 100) + setup.reserve(owner, 100)
     owner.unlink()
     assert len(set(blocks)) == 200
 

@@ -6,7 +6,7 @@ import pytest
 from test_cluster_file import parse
 
 from hedgerow.cluster.settings import config
-from hedgerow.util import cgroups, memory
+from hedgerow.util import memory
 
 VERSION_2 = "30 24 0:26 / TOP rw,nosuid shared:4 - cgroup2 cgroup2 rw,nsdelegate"
 VERSION_1 = (
@@ -65,8 +65,8 @@ def test_each_is_the_least_that_the_machine_and_its_groups_leave(
     for name, text in {**files, "own": own, "mounts": mounts.replace("TOP", str(tmp_path))}.items():
         (tmp_path / name).parent.mkdir(parents=True, exist_ok=True)
         (tmp_path / name).write_text(text)
-    monkeypatch.setattr(cgroups, "_MOUNTS", tmp_path / "mounts")
-    monkeypatch.setattr(cgroups, "_OWN_GROUPS", tmp_path / "own")
+    monkeypatch.setattr(memory, "_MOUNTS", tmp_path / "mounts")
+    monkeypatch.setattr(memory, "_OWN_GROUPS", tmp_path / "own")
     monkeypatch.setattr(config.os, "sched_getaffinity", lambda _: range(8))
     monkeypatch.setattr(memory.psutil, "virtual_memory", lambda: SimpleNamespace(total=2000, available=1000))
     assert (parse("").nodes[0].cores, memory.total_bytes(), memory.spare_bytes()) == expected

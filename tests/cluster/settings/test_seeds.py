@@ -2,7 +2,7 @@
 
 import pytest
 
-from hedgerow.cluster.settings import config, seeds
+from hedgerow.cluster.settings import config, setup
 
 BUCKET = '[s3]\nendpoint = "https://s3"\nbucket = "b"\n'
 TABLES = '# Ours.\ncores = 2\n[[nodes]]\nhost = "a"\n  [[ nodes ]] # Old.\n'
@@ -14,7 +14,7 @@ INLINE = 'cores = 2\nnodes = [{host = "a"}, {host = "b"}, {host = "c", cores = 9
 def test_one_node_leaves_one_is_replaced_and_one_comes(tmp_path, text):
     (path := tmp_path / "cluster.toml").write_bytes(text.encode())
     new = {f"{name}+0000000a": {"name": name, "host": f"{name}2", "serial": "0000000a"} for name in "cd"}
-    seeds.rewrite(path, {"a": {}, **new})
+    setup.rewrite(path, {"a": {}, **new})
     cluster = config.load(path)
     found = [(it.id, it.host, it.cores) for it in cluster.nodes]
     assert found == [("a", "a", 2), ("c+0000000a", "c2", 9), ("d+0000000a", "d2", 2)]
@@ -25,14 +25,14 @@ def test_one_node_leaves_one_is_replaced_and_one_comes(tmp_path, text):
 def test_comments_go_with_their_nodes(tmp_path):
     entries = {name: f'\n# Rack {name}.\n# Top.\n[[nodes]]\nhost = "{name}"\n' for name in "abc"}
     (path := tmp_path / "cluster.toml").write_text("".join(entries.values()))
-    seeds.rewrite(path, {"a": {}, "c": {}})
+    setup.rewrite(path, {"a": {}, "c": {}})
     assert path.read_text() == "founded = true\n" + entries["a"] + entries["c"]
 
 
 def test_a_machine_may_be_named_by_an_ipv6_address_and_a_successor_is_preferred_for_the_index(tmp_path):
     (path := tmp_path / "cluster.toml").write_text('[[nodes]]\nhost = "fd00::1"\nindex = true\n')
     hosts = {"fd00::1": "fd00::3", "fd00::2": "fd00::2"}
-    seeds.rewrite(
+    setup.rewrite(
         path, {f"{it}+0000000a": {"name": it, "host": hosts[it], "serial": "0000000a"} for it in hosts}
     )
     found = [(it.name, it.host, it.index) for it in config.load(path).nodes]

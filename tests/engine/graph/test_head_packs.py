@@ -5,8 +5,7 @@ from datetime import UTC, datetime
 
 import pytest
 
-from hedgerow.engine.graph.commits import Commits
-from hedgerow.engine.graph.packs import Packs
+from hedgerow.engine.graph.commits import Commits, Packs
 from hedgerow.format import pack
 from hedgerow.format.pack import Manifest, StoredCommit
 from hedgerow.storage.objects import Absent, object_name

@@ -6,9 +6,9 @@ from typing import NamedTuple
 
 import pytest
 
-from hedgerow.engine.graph.notebook import Notebook
+from hedgerow.engine.graph.version import Notebook
 from hedgerow.engine.notes import merge_notes
-from hedgerow.format import note_tree, pack
+from hedgerow.format import pack, tree
 from hedgerow.format.notes import DETACHES, LastDetach, Merged, Notes, Standing, from_text
 from hedgerow.format.pack import Base, Manifest, StoredCommit
 
@@ -61,8 +61,8 @@ async def differences(ours, theirs):
 
 @pytest.mark.parametrize("seed", range(10))
 def test_they_are_what_whole_maps_would_be(seed, monkeypatch):
-    monkeypatch.setattr(note_tree, "LEAF_NOTES", 2)
-    monkeypatch.setattr(note_tree, "FANOUT", 3)
+    monkeypatch.setattr(tree, "LEAF_NOTES", 2)
+    monkeypatch.setattr(tree, "FANOUT", 3)
     monkeypatch.setattr(merge_notes, "MANY_NODES", 2)
     lab, rng = Lab(), random.Random(seed)
     points, heads = [lab.root], {"main": lab.root}

@@ -16,7 +16,7 @@ from hedgerow.engine.data.bundles import Bundles
 from hedgerow.engine.data.segments import Segments
 from hedgerow.engine.reading import bundler, reads, selection
 from hedgerow.engine.reading.bundler import Bundler
-from hedgerow.engine.reading.views import View
+from hedgerow.engine.reading.scan_order import View
 from hedgerow.folder.opening import open_folder
 from hedgerow.format import records
 from hedgerow.format.bundle import BundleList, parts_of

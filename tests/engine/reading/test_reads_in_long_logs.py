@@ -12,8 +12,7 @@ from hedgerow.engine.data import memo
 from hedgerow.engine.data.segments import Segments
 from hedgerow.engine.graph.version import Version
 from hedgerow.engine.landing import batch
-from hedgerow.engine.reading.scan_order import addresses_at
-from hedgerow.engine.reading.views import View
+from hedgerow.engine.reading.scan_order import View, addresses_at
 from hedgerow.folder.opening import open_folder
 from hedgerow.format import pack, tree
 from hedgerow.format.claims import POSITION_BITS

@@ -6,7 +6,7 @@ from collections import Counter
 import pytest
 
 from hedgerow import Unavailable
-from hedgerow.engine.coordination import turns
+from hedgerow.engine.coordination import scheduling
 from hedgerow.engine.coordination.answers import Answers, MemoryBoard, Part
 
 
@@ -15,19 +15,19 @@ class Bench:
 
     def __init__(self, monkeypatch):
         self.answers, self.steps, self.gone = Answers(MemoryBoard(1 << 20), 1 << 20), Counter(), set()
-        monkeypatch.setattr(turns, "monotonic", lambda: self.steps.total() * 0.25)
+        monkeypatch.setattr(scheduling, "monotonic", lambda: self.steps.total() * 0.25)
 
     def ask(self, caller, question, steps, number=0):
         async def work(_):
             for _ in range(steps):
-                if (turn := turns.current.get()).is_over():
+                if (turn := scheduling.current_turn.get()).is_over():
                     await turn.renew()
                 self.steps[question] += 1
                 await asyncio.sleep(0)
             return Part(steps, b"")
 
         async def call():
-            turns.caller_waits.set(lambda: caller not in self.gone)
+            scheduling.caller_waits.set(lambda: caller not in self.gone)
             return (await self.answers.part(question, number, work)).tally
 
         return asyncio.create_task(call())

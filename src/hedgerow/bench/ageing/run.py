@@ -10,8 +10,7 @@ import numpy as np
 import pyarrow as pa
 
 from hedgerow import Store
-from hedgerow.bench.ageing.history import FIRST_BATCHES, History, batches_before, history_of, rounds
-from hedgerow.bench.ageing.job import Job
+from hedgerow.bench.ageing.history import FIRST_BATCHES, History, Job, batches_before, history_of, rounds
 from hedgerow.bench.calls import WrongAnswer, expect, persist
 from hedgerow.bench.data import Words, count_from
 from hedgerow.bench.pool import say, start_processes, tick

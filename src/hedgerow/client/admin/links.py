@@ -17,10 +17,10 @@ from hedgerow.client.session import Session
 from hedgerow.errors import NotFound, SourceChanged, Unauthorized, Unavailable
 from hedgerow.format import payloads
 from hedgerow.format.claims import I64
-from hedgerow.format.links import LINK
+from hedgerow.format.payloads import LINK
 from hedgerow.format.segment import MAX_ROWS, part_bounds
 from hedgerow.service import messages
-from hedgerow.service.links import (
+from hedgerow.service.audio import (
     Absorb,
     ListAllUnread,
     ListPlaces,

@@ -6,8 +6,7 @@ from dataclasses import replace
 from msgspec import structs
 
 from hedgerow.api.outcomes import Failure, Outcome, RefInfo
-from hedgerow.client.op_ids import signed
-from hedgerow.client.session import Session
+from hedgerow.client.session import Session, signed
 from hedgerow.errors import HedgerowError, NotFound, NotMerged, Unavailable
 from hedgerow.service.messages import MAX_DELETES, DeleteBranch, DeleteBranches
 from hedgerow.util.threads import Pool

@@ -4,7 +4,7 @@ import pyarrow as pa
 
 from hedgerow.client.session import Session
 from hedgerow.errors import InvalidInput
-from hedgerow.service.usage import GetUsage, MeasureRefs
+from hedgerow.service.tokens import GetUsage, MeasureRefs
 
 _SCHEMA = pa.schema({"name": pa.string(), "bytes": pa.int64()})
 

@@ -24,7 +24,7 @@ from hedgerow.format.claims import I64
 from hedgerow.ordering.durations import coalesced, columns_of
 from hedgerow.ordering.stream import Stream
 from hedgerow.service import messages
-from hedgerow.service.ranges import PLAN, holders_of, planned_bytes
+from hedgerow.service.audio import PLAN, holders_of, planned_bytes
 
 Sources = Snapshot | Sequence[tuple[Snapshot, float]]
 

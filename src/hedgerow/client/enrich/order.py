@@ -10,7 +10,7 @@ import pyarrow as pa
 from hedgerow.api import limits
 from hedgerow.api.limits import is_key_column, key_column
 from hedgerow.client.enrich.compute import named_type
-from hedgerow.client.op_ids import check_message
+from hedgerow.client.session import check_message
 from hedgerow.client.snapshot import Snapshot
 from hedgerow.enrich import protocol
 from hedgerow.errors import InvalidInput

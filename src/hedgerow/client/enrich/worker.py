@@ -34,16 +34,15 @@ from hedgerow.client.enrich.order import Order
 from hedgerow.client.enrich.sigterm import stopping_on_sigterm
 from hedgerow.client.links.fetching import fetch, listed
 from hedgerow.client.links.sources import Retries
-from hedgerow.client.op_ids import signed
-from hedgerow.client.reading import stale
-from hedgerow.client.session import Session
+from hedgerow.client.reading import questions
+from hedgerow.client.session import Session, signed
 from hedgerow.client.snapshot import Snapshot
 from hedgerow.enrich import protocol
 from hedgerow.enrich.protocol import ADDRESS, READY, SIZE, Done, Job, Samples, Scope, Survey
 from hedgerow.errors import Conflict, EnrichmentFailed, InvalidInput, NotFound, SourceChanged, Unavailable
 from hedgerow.filters.bits import are_narrow
 from hedgerow.format.claims import I64, Mask
-from hedgerow.format.links import LINK
+from hedgerow.format.payloads import LINK
 from hedgerow.service import messages
 from hedgerow.util.threads import Pool
 
@@ -99,7 +98,7 @@ def filled_by(session: Session, trunk: str, producer: str, keys: Sequence[str], 
 
 def _has_stale(session: Session, scope: Scope, producer: str, keys: tuple[str, ...]) -> bool:
     return scope.may_be_stale and any(
-        len(rows) for _, rows in stale.pages(session, scope.commit, producer, keys, is_run=True)
+        len(rows) for _, rows in questions.stale_pages(session, scope.commit, producer, keys, is_run=True)
     )
 
 
@@ -169,7 +168,9 @@ class _Worker:
         job = self._job
         with suppress(Unavailable, NotFound):
             if (end := self._session.call(protocol.GetScope(job.trunk, job.producer, job.keys))).may_be_stale:
-                for _ in stale.pages(self._session, end.commit, job.producer, job.keys, is_run=True):
+                for _ in questions.stale_pages(
+                    self._session, end.commit, job.producer, job.keys, is_run=True
+                ):
                     pass
 
     def _stop(self) -> None:

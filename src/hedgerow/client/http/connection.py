@@ -1,5 +1,4 @@
-"""One HTTP connection to a node. While a node works on a request it keeps sending `100 Continue`, so silence
-means that it is dead, paused or cut off. `http.client` would hide those signs of life."""
+"""One HTTP connection to a node, and the heads of its replies."""
 
 import math
 import select
@@ -14,16 +13,79 @@ from http import HTTPStatus
 from typing import Protocol, TypeVar
 from urllib.parse import urlsplit
 
-from hedgerow.api.hosts import DEFAULT_PORT, WRITERS_PROTOCOL
+import httptools
+
+from hedgerow.api.hosts import BUSY_HEADER, CROWDED_HEADER, DEFAULT_PORT, MAP_HEADER, WRITERS_PROTOCOL
 from hedgerow.api.release import USER_AGENT
 from hedgerow.api.timeouts import LONGEST_SILENCE_SECONDS, QUIET_SECONDS
-from hedgerow.client.http import heads
-from hedgerow.client.http.heads import ForeignReply, Head
 from hedgerow.errors import InvalidInput
 from hedgerow.service import wire
 
 T = TypeVar("T", bytes, int)
 U = TypeVar("U")
+
+
+# ------------------------------------------------------------------------------------------------------------
+# The head of an HTTP reply.
+
+MAX_BYTES = 1 << 16
+_END = b"\r\n\r\n"
+
+
+class ForeignReply(ConnectionError):
+    """What came is not a node's reply. A proxy may have made it, after passing the request on."""
+
+    def __init__(self, status: int | None = None) -> None:
+        super().__init__("it is not a hedgerow node" + (f", and answered HTTP {status}" if status else ""))
+
+
+class Head:
+    def __init__(self, text: bytes) -> None:
+        self.size = len(text)
+        self.body_size: int | None = None
+        self.keeps_alive = self.is_crowded = self.is_busy = False
+        self.map = b""
+        self._parser = httptools.HttpResponseParser(self)
+        try:
+            self._parser.feed_data(text)
+            self.status = self._parser.get_status_code()
+        except (httptools.HttpParserError, httptools.HttpParserUpgrade):
+            raise ForeignReply from None
+        finally:
+            del self._parser  # It refers back to this.
+        self.is_interim = HTTPStatus.CONTINUE <= self.status < HTTPStatus.OK
+
+    @staticmethod
+    def starting(received: bytes) -> "Head | None":
+        """The first head in what has been received, or None if more must come."""
+        if (end := received.find(_END, 0, MAX_BYTES)) >= 0:
+            return _parsed(received[: end + len(_END)])
+        if len(received) > MAX_BYTES:
+            raise ForeignReply
+        return None
+
+    def on_header(self, name: bytes, value: bytes) -> None:
+        if (name := name.lower()) == b"content-length":
+            self.body_size = int(value)
+        elif name == MAP_HEADER:
+            self.map = value
+        elif name == CROWDED_HEADER:
+            self.is_crowded = True
+        elif name == BUSY_HEADER:
+            self.is_busy = True
+
+    def on_headers_complete(self) -> None:
+        self.keeps_alive = self._parser.should_keep_alive()
+
+
+_parsed = lru_cache(256)(Head)
+"""Answers of one size have one head."""
+
+
+# ------------------------------------------------------------------------------------------------------------
+# One HTTP connection to a node. While a node works on a request it keeps sending `100 Continue`, so silence
+# means that it is dead, paused or cut off. `http.client` would hide those signs of life.
+
 Address = tuple[str, int]
 Body = bytes | memoryview | list[bytes | memoryview]
 """A list is sent piece by piece, which spares a copy."""
@@ -120,7 +182,7 @@ class Connection:
             self._cork(False)
         while not (answer := self._final_head()):
             self._check()
-            self._input += self._await(lambda: _nonempty(self._socket.recv(heads.MAX_BYTES)))
+            self._input += self._await(lambda: _nonempty(self._socket.recv(MAX_BYTES)))
         content, self.map_news = self._body(answer), answer.map
         if answer.is_busy and self.watch:
             self.watch.hear_busy()
@@ -232,8 +294,8 @@ class Connection:
         before, timeout = len(self._input), self._socket.gettimeout()
         self._socket.setblocking(False)
         try:
-            while len(self._input) <= heads.MAX_BYTES:
-                self._input += _nonempty(self._socket.recv(heads.MAX_BYTES))
+            while len(self._input) <= MAX_BYTES:
+                self._input += _nonempty(self._socket.recv(MAX_BYTES))
         except (BlockingIOError, ssl.SSLWantReadError, ssl.SSLWantWriteError):
             pass
         except OSError:

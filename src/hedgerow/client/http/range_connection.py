@@ -18,13 +18,13 @@ import aiofastnet
 from hedgerow.api.outcomes import Failure
 from hedgerow.api.release import USER_AGENT
 from hedgerow.api.timeouts import LONGEST_SILENCE_SECONDS, QUIET_SECONDS
-from hedgerow.client.http.heads import ForeignReply, Head
+from hedgerow.client.http.connection import ForeignReply, Head
 from hedgerow.client.http.nodes import Node, Nodes
 from hedgerow.errors import InvalidInput
 from hedgerow.service import wire
-from hedgerow.service.ranges import Misdirected, ReadRanges
+from hedgerow.service.audio import Misdirected, ReadRanges
 from hedgerow.util import sockets
-from hedgerow.util.ciphers import with_quicker_cipher
+from hedgerow.util.tls import with_quicker_cipher
 
 _TICK_SECONDS = QUIET_SECONDS / 8
 _SCRATCH_BYTES = 16 << 10

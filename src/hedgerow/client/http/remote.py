@@ -15,16 +15,14 @@ from hedgerow.api import limits
 from hedgerow.api.hosts import SMALL_OPERATION_BYTES, MapNews, is_loopback
 from hedgerow.api.outcomes import Failure
 from hedgerow.api.request import Request
-from hedgerow.client.http.connection import Address, Connection, parse_address, writers_tls
-from hedgerow.client.http.heads import ForeignReply
+from hedgerow.client.http.connection import Address, Connection, ForeignReply, parse_address, writers_tls
 from hedgerow.client.http.nodes import Node, Nodes
 from hedgerow.client.transport import Cut
 from hedgerow.errors import InvalidInput, Unauthorized, Unavailable, Unreached
 from hedgerow.service import wire
+from hedgerow.service.audio import PLAN, PLANNABLE, PutPart
 from hedgerow.service.messages import CreateRef, Operation, Read, Take
 from hedgerow.service.questions import GetParts, Sift, Tally
-from hedgerow.service.ranges import PLAN, PLANNABLE
-from hedgerow.service.uploads import PutPart
 
 _STREAMED = Read, GetParts, Sift, Tally
 _MOST_MAKERS = 1024

@@ -14,9 +14,8 @@ from hedgerow.client.links import sources
 from hedgerow.client.links.sources import Retries
 from hedgerow.errors import InvalidInput, SourceChanged
 from hedgerow.format import payloads
-from hedgerow.format.links import LINK, Link, unread_bytes
-from hedgerow.util.giving_up import Interest
-from hedgerow.util.threads import Pool
+from hedgerow.format.payloads import LINK, Link, unread_bytes
+from hedgerow.util.threads import Interest, Pool
 from hedgerow.values.layout import TOO_LARGE
 
 _MOST_BYTES = 2**31 - 1

@@ -17,9 +17,9 @@ from urllib.parse import SplitResult, quote, unquote_plus, urlencode, urlsplit
 from xml.etree import ElementTree
 
 from hedgerow.errors import Unavailable
-from hedgerow.format.links import stays_inside
+from hedgerow.format.payloads import stays_inside
 from hedgerow.storage.s3_signing import signed_get
-from hedgerow.util import giving_up
+from hedgerow.util import threads
 
 T = TypeVar("T")
 
@@ -71,7 +71,7 @@ class Retries:
                 if source in self._dead or (longest and left <= 0):
                     self._dead.add(source)
                     raise OSError(f"{error.strerror}; the timeout of {self.timeout:g} s has passed") from None
-                if giving_up.watch()():
+                if threads.watch()():
                     raise Unavailable(f"given up: {error.strerror}") from None
                 time.sleep(max(0, min(left, random.uniform(0, longest))))
                 longest = min(2 * longest or _FIRST_PAUSE_SECONDS, _LONGEST_PAUSE_SECONDS)

@@ -11,7 +11,7 @@ from msgspec.structs import replace
 from hedgerow import values
 from hedgerow.api.differences import DIFF_SCHEMA, MAX_CELLS, Change, Merging, Origin, Part
 from hedgerow.api.limits import key_column
-from hedgerow.client.reading import failing
+from hedgerow.client.reading import streams
 from hedgerow.client.reading.streams import Source, prefetch
 from hedgerow.client.session import Session
 from hedgerow.errors import Conflict, InvalidInput
@@ -35,7 +35,7 @@ class Comparison:
         """Stream what differs: `id`, `producer` and `key` (null for a row), and `change`."""
         requests = (Compare(self.old, self.new, parts, self._merging) for parts in _groups(self._parts()))
         tables = prefetch(self._session.fetch, requests)
-        return failing.reader(
+        return streams.reader(
             DIFF_SCHEMA, (batch for table in tables for batch in table.to_batches() if len(batch))
         )
 
@@ -49,7 +49,7 @@ class Comparison:
         steps = (
             each.slice(at, _CHANGES_A_STEP) for each in batches for at in range(0, len(each), _CHANGES_A_STEP)
         )
-        return failing.StaysFailed(change for step in steps for change in self._with_values(step))
+        return streams.StaysFailed(change for step in steps for change in self._with_values(step))
 
     def sample(self, count: int = 20) -> pa.Table:
         """Up to `count` records of `diff`, shared evenly among the kinds of change in about a million random cells."""

@@ -13,7 +13,7 @@ import pyarrow.dataset as ds
 from pyarrow.fs import LocalFileSystem
 
 from hedgerow import values
-from hedgerow.client.reading import failing
+from hedgerow.client.reading import streams
 from hedgerow.client.reading.dialects import DUCKDB, exact_for_duckdb
 from hedgerow.client.reading.readable import Snapshot
 from hedgerow.client.reading.streams import BATCH_ROWS
@@ -103,7 +103,7 @@ class _Counter:
             for left in range(self._rows.count_rows(), 0, -len(nulls)):
                 yield nulls[:left]
 
-        return failing.reader(nulls.schema, batches())
+        return streams.reader(nulls.schema, batches())
 
 
 class Scanner:
@@ -142,10 +142,10 @@ class Scanner:
             with self._noting_failure(), closing(self._batches()) as read:
                 yield from map(exact_for_duckdb, read)
 
-        return failing.reader(self.projected_schema, batches())
+        return streams.reader(self.projected_schema, batches())
 
     def to_batches(self) -> Iterator[pa.RecordBatch]:
-        return failing.StaysFailed(self._batches())
+        return streams.StaysFailed(self._batches())
 
     def _batches(self) -> Generator[pa.RecordBatch, None, None]:
         """A few rows come first, so that a query with a small limit starts no scan."""
@@ -165,7 +165,7 @@ class Scanner:
             raise
 
     def to_table(self) -> pa.Table:
-        return failing.reader(self.projected_schema, self._batches()).read_all()
+        return streams.reader(self.projected_schema, self._batches()).read_all()
 
     def head(self, num_rows: int) -> pa.Table:
         return self._project(self._snapshot.head(num_rows, self._read, where=self._where))

@@ -13,7 +13,7 @@ from hedgerow.errors import InvalidInput
 from hedgerow.filters import bits
 from hedgerow.format.claims import I64, Mask
 from hedgerow.service import messages
-from hedgerow.service.links import ListPlaces
+from hedgerow.service.audio import ListPlaces
 from hedgerow.service.questions import Locate, Passes, Tally
 
 if TYPE_CHECKING:

@@ -6,8 +6,7 @@ from datetime import UTC, datetime
 from itertools import chain, dropwhile, islice, pairwise, takewhile
 
 from hedgerow.api.outcomes import Commit
-from hedgerow.client.reading.failing import StaysFailed
-from hedgerow.client.reading.streams import prefetch
+from hedgerow.client.reading.streams import StaysFailed, prefetch
 from hedgerow.client.session import Session
 from hedgerow.errors import InvalidInput
 from hedgerow.service.messages import (

@@ -1,15 +1,22 @@
-"""Asking for an answer that the store shares among its readers."""
+"""Asking for answers that a store works out once and shares among its readers, such as a commit's stale values."""
 
 import os
-from collections.abc import Iterator
+from collections import Counter
+from collections.abc import Iterable, Iterator, Sequence
 from random import Random
 
 import numpy as np
+import pyarrow as pa
 
+from hedgerow.api.limits import key_column, keys_by_producer
 from hedgerow.client.reading.streams import prefetch
 from hedgerow.client.session import Session
+from hedgerow.enrich.protocol import FindStale, Stale
 from hedgerow.format.claims import I64
 from hedgerow.service.questions import MAX_PARTS_ASKED, GetParts, Question, Tally
+
+# ------------------------------------------------------------------------------------------------------------
+# Asking for an answer that the store shares among its readers.
 
 _REQUESTS_AT_ONCE = 8
 _MOST_WORKED = 8
@@ -43,3 +50,39 @@ def fetch(session: Session, question: Question, numbers: list[int]) -> dict[int,
     groups = (numbers[at : at + MAX_PARTS_ASKED] for at in range(0, len(numbers), MAX_PARTS_ASKED))
     found = (data for group in groups for data in session.call(GetParts(question, group)))
     return dict(zip(numbers, found, strict=True))
+
+
+# ------------------------------------------------------------------------------------------------------------
+# Asking for a commit's stale values.
+
+
+def reads_may_note(session: Session) -> bool:
+    """On a folder, a write would wait for the writers, and take their turn from another host."""
+    return session.is_remote
+
+
+def stale_pages(
+    session: Session,
+    commit: str,
+    producer: str,
+    keys: Sequence[str],
+    *,
+    with_ids: bool = False,
+    is_run: bool = False,
+) -> Iterator[tuple[Stale, pa.Table]]:
+    may_note = is_run or reads_may_note(session)
+    start: int | None = 0
+    while start is not None:
+        page, rows = session.exchange(FindStale(commit, producer, tuple(keys), start, with_ids, may_note))
+        assert rows is not None
+        yield page, rows
+        start = page.rest
+
+
+def stale_counts(session: Session, commit: str, columns: Iterable[str]) -> dict[str, int]:
+    """For those of these "producer/key"s that have any."""
+    found = Counter[str]()
+    for producer, keys in keys_by_producer(sorted(columns)).items():
+        for page, _ in stale_pages(session, commit, producer, keys):
+            found.update({key_column(producer, key): count for key, count in page.counts.items() if count})
+    return dict(found)

@@ -4,20 +4,89 @@ from collections import deque
 from collections.abc import Iterable, Iterator
 from functools import lru_cache
 from itertools import chain, groupby
+from typing import NamedTuple
 
 import numpy as np
 import pyarrow as pa
 
 from hedgerow import values
-from hedgerow.client.reading import shuffle
 from hedgerow.client.reading.filters import Group, Passed, Stretch, positions_in
 from hedgerow.client.reading.streams import BATCH_BYTES, BATCH_ROWS, Source, prefetch
 from hedgerow.filters.bits import are_narrow
-from hedgerow.format import links
+from hedgerow.format import payloads
 from hedgerow.format.claims import I64
-from hedgerow.format.links import LINK
+from hedgerow.format.payloads import LINK
+from hedgerow.ordering.stream import MIN_BLOCKS, keys_of, noises, permute, power_of_two
 from hedgerow.service import messages
 from hedgerow.service.questions import Sift
+
+# ------------------------------------------------------------------------------------------------------------
+# The order of a shuffled scan. It is plain integer arithmetic, and must never change: runs are replayed by it.
+#
+# The rows are rotated and cut into blocks, and the blocks are permuted. A shard is a stretch of the result. It is
+# read a buffer at a time, and the rows of each buffer are permuted.
+
+_BUFFER_BYTES = 256 << 20
+_MAX_BUFFER_ROWS = 1 << 20
+_BLOCKS_A_BUFFER = 128
+_SHORT_BLOCK = 256
+"""Rows in longer blocks are sorted sooner by merging those."""
+
+
+class Buffer(NamedTuple):
+    rows: I64
+    """Ascending, for reading."""
+    order: I64
+    """Indexes into `rows`, for delivery."""
+
+
+def default_buffer_rows(row_bytes: int) -> int:
+    return min(power_of_two(_BUFFER_BYTES // row_bytes), _MAX_BUFFER_ROWS)
+
+
+def buffers(
+    count: int, seed: int, buffer_rows: int, shard: range, skip: int, held_rows: int = 0
+) -> Iterator[Buffer]:
+    """The buffers of a shard of `count` rows, leaving out the first `skip` rows that they would deliver.
+
+    As many as fit in `held_rows` are given as one, which delivers the same rows in the same order.
+    """
+    block_rows = min(max(buffer_rows // _BLOCKS_A_BUFFER, 1), power_of_two(count // MIN_BLOCKS))
+    blocks = count // block_rows
+    rotation = int(keys_of(seed, "rotation")[0]) % max(count, 1)
+    step = max(held_rows // buffer_rows, 1) * buffer_rows
+
+    def plan(start: int) -> Buffer:
+        stop = min(start + step, shard.stop)
+        places = np.arange(start // block_rows, (stop - 1) // block_rows + 1)
+        whole = places < blocks
+        places[whole] = permute(places[whole], blocks, keys_of(seed, "blocks"))
+        rows = (places[:, None] * block_rows + np.arange(block_rows)).reshape(-1)
+        rows = rows[start % block_rows :][: stop - start] + rotation
+        rows[rows >= count] -= count
+        order, full = np.empty_like(rows), len(rows) - len(rows) % buffer_rows
+        for first, last in (0, full), (full, len(rows)):
+            if size := min(buffer_rows, last - first):
+                rows[first:last].reshape(-1, size).sort(kind="stable" if block_rows > _SHORT_BLOCK else None)
+                mixed = noises(seed, [f"rows {start + at}" for at in range(first, last, size)], size)
+                order[first:last] = (mixed.argsort() + np.arange(first, last, size)[:, None]).reshape(-1)
+        if len(rows) > buffer_rows:
+            rows, order = _ascending(rows, order)
+        return Buffer(rows, order[max(shard.start + skip - start, 0) :])
+
+    return prefetch(plan, shard[skip - skip % buffer_rows :: step] if skip < len(shard) else (), 2)
+
+
+def _ascending(rows: I64, order: I64) -> Buffer:
+    """Sorting each row with its index in its low bits takes a fraction of the time of `argsort`."""
+    bits, indexes, places = len(rows).bit_length(), np.arange(len(rows)), np.empty_like(rows)
+    tagged = np.sort(rows << bits | indexes)
+    places[tagged & (1 << bits) - 1] = indexes
+    return Buffer(tagged >> bits, places[order])
+
+
+# ------------------------------------------------------------------------------------------------------------
+# Scans that choose their rows, or their order, in the client.
 
 _SAMPLE_ROWS = 16
 _SAMPLE_BYTES = 32 << 20
@@ -64,10 +133,10 @@ def _sized(source: Source, columns: list[str], positions: I64, few: int) -> Iter
 
 
 def shuffled(
-    source: Source, columns: list[str], passed: Passed | None, buffers: Iterable[shuffle.Buffer], step: int
+    source: Source, columns: list[str], passed: Passed | None, buffers: Iterable[Buffer], step: int
 ) -> Iterator[pa.RecordBatch]:
     """The rows of each buffer in its order, in batches of `step` rows."""
-    asked: deque[shuffle.Buffer] = deque()
+    asked: deque[Buffer] = deque()
 
     def groups() -> Iterator[I64]:
         for buffer in buffers:
@@ -110,7 +179,7 @@ def sample_bytes(source: Source, schema: pa.Schema) -> dict[str, int]:
             if (column := table[names[at]]).null_count < len(column):
                 sizes[read : read + len(table), at] = values.row_bytes(column)
         if LINK in table.column_names:  # So a shuffle of other columns needs no source.
-            sizes[read : read + len(table), names.index("payload")] += links.unread_bytes(table)
+            sizes[read : read + len(table), names.index("payload")] += payloads.unread_bytes(table)
         if sizes[: (read := read + len(table))].sum() >= _SAMPLE_BYTES:
             break
     sample = sizes[: sizes.sum(axis=1).cumsum().searchsorted(_SAMPLE_BYTES) + 1]

@@ -18,19 +18,16 @@ import pyarrow as pa
 
 from hedgerow import values
 from hedgerow.api.request import Request
-from hedgerow.client.reading.failing import counted
 from hedgerow.client.session import Session
-from hedgerow.errors import InvalidInput, NotFound, Unavailable
+from hedgerow.errors import HedgerowError, InvalidInput, NotFound, Unavailable
 from hedgerow.format.claims import I64
 from hedgerow.service import messages
-from hedgerow.service.links import FindLinked
+from hedgerow.service.audio import FindLinked
 from hedgerow.service.messages import Piece
-from hedgerow.util.giving_up import Interest
-from hedgerow.util.threads import Pool
+from hedgerow.util.threads import Interest, Pool
 
 T = TypeVar("T")
 U = TypeVar("U")
-
 BATCH_ROWS = 1 << 18
 BATCH_BYTES = 16 << 20
 WINDOW_ROWS = 1 << 19
@@ -276,3 +273,41 @@ def _at_level(level: int, fetch: Callable[[T], U], item: T) -> U:
 def _threads(pid: int, level: int) -> Pool:
     """They are kept, since a new thread takes fresh memory, which costs more than a look-up. A fork needs its own."""
     return Pool(_MOST_THREADS, "hedgerow-read")
+
+
+# ------------------------------------------------------------------------------------------------------------
+# An iterator that keeps raising once it has failed. A generator would just be finished, and the failure would
+# then look like the end of the stream.
+
+
+class StaysFailed(Iterator[T]):
+    """It cannot go on instead: a `read_all` that fails drops the batches that it had taken."""
+
+    def __init__(self, items: Iterable[T]) -> None:
+        self._items = iter(items)
+        self._failure: str | None = None
+
+    def __next__(self) -> T:
+        if self._failure:
+            raise HedgerowError(f"this stream has failed, so start a new one: {self._failure}")
+        try:
+            return next(self._items)
+        except StopIteration:
+            raise
+        except BaseException as error:
+            self._failure = repr(error)
+            raise
+
+
+def reader(schema: pa.Schema, batches: Iterable[pa.RecordBatch]) -> pa.RecordBatchReader:
+    return pa.RecordBatchReader.from_batches(schema, StaysFailed(batches))
+
+
+def counted(batches: Iterable[pa.RecordBatch], rows: int) -> Iterator[pa.RecordBatch]:
+    given = 0
+    for batch in batches:
+        if (given := given + len(batch)) > rows:
+            break
+        yield batch
+    if given != rows:
+        raise HedgerowError(f"the store gave {given:,} rows of a stream that has {rows:,}")

@@ -16,9 +16,8 @@ from time import monotonic
 from weakref import WeakKeyDictionary
 
 from hedgerow.api.timeouts import CALL_SECONDS, PING_SECONDS, QUIET_SECONDS, RECONNECT_SECONDS
-from hedgerow.cluster.calls.dialling import dial
-from hedgerow.cluster.calls.frames import Body, Framed, Kind, greeting
-from hedgerow.cluster.calls.traffic import CALLS, Waits, counts, waits
+from hedgerow.cluster.calls.frames import CALLS, Body, Framed, Kind, Waits, counts, greeting, waits
+from hedgerow.cluster.calls.transports import dial
 from hedgerow.cluster.settings.config import Node, Role
 from hedgerow.errors import Unavailable
 from hedgerow.storage.objects import Absent

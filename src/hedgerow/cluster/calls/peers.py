@@ -2,7 +2,7 @@
 
 A caller lists the nodes that could answer in the order that it prefers, and `healthy_first` moves those in trouble to
 the end, by their `Score`. `first` then tries them in turn, and can race a slow one with the next.
-Puts and questions to the index spread their load by measured times instead: see `delays`.
+Puts and questions to the index spread their load by measured times instead: see `Delay`.
 """
 
 import asyncio
@@ -10,6 +10,7 @@ from abc import ABC, abstractmethod
 from collections import defaultdict
 from collections.abc import Callable, Iterable, Sequence
 from contextlib import suppress
+from dataclasses import dataclass
 from enum import IntEnum, auto
 from functools import cached_property, partial
 from pathlib import Path
@@ -20,14 +21,14 @@ from xxhash import xxh3_64_intdigest
 from hedgerow.api.timeouts import AVOIDED_SECONDS
 from hedgerow.cluster.calls.frames import Body, size_of
 from hedgerow.cluster.calls.link import Declined, Link
-from hedgerow.cluster.map.first import first_map
+from hedgerow.cluster.map.cluster_file import first_map
 from hedgerow.cluster.map.live import LiveMap, MemorySource
 from hedgerow.cluster.map.record import Map
 from hedgerow.cluster.settings.config import Cluster, Node, Role
 from hedgerow.cluster.settings.secrets import Secrets
 from hedgerow.errors import Unavailable
-from hedgerow.storage.cold import is_cold
 from hedgerow.storage.hedging import first_answer
+from hedgerow.storage.urgency import is_cold
 from hedgerow.util.tasks import spawn
 
 BULK_BYTES = 2 << 20
@@ -245,3 +246,39 @@ class Failover:
         for failed in self._failed:
             self._peers.avoid(failed, self._role)
         return answer
+
+
+# ------------------------------------------------------------------------------------------------------------
+# How slow one process has lately found a peer. Both the choice of an index and that of an object's owners go by it.
+
+HALF_LIFE_SECONDS = 2.0
+"""Bad news fades, so that a peer that was slow is tried again."""
+NEWS_WEIGHT = 0.3
+
+
+@dataclass(slots=True)
+class Delay:
+    seconds: float = 0
+    timed_at: float = 0
+    calls: int = 0
+    """How many calls are under way."""
+    silent_since: float = 0
+
+    def begin(self, now: float) -> None:
+        if not self.calls:
+            self.silent_since = now
+        self.calls += 1
+
+    def end(self, now: float, seconds: float, is_peak: bool = False) -> None:
+        """With `is_peak`, a slower call than usual counts in full."""
+        mean = (1 - NEWS_WEIGHT) * self.remembered(now) + NEWS_WEIGHT * seconds
+        self.seconds = max(mean, seconds) if is_peak else mean
+        self.timed_at = self.silent_since = now
+        self.calls -= 1
+
+    def remembered(self, now: float) -> float:
+        return float(self.seconds * 0.5 ** (max(now - self.timed_at, 0) / HALF_LIFE_SECONDS))
+
+    def expected(self, now: float) -> float:
+        """How long a new call would take. A peer that has stopped ends no call, so its present silence counts too."""
+        return max(self.remembered(now), now - self.silent_since if self.calls else 0)

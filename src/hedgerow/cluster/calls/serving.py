@@ -17,8 +17,8 @@ from hedgerow.cluster.settings.config import Cluster, Node, Role
 from hedgerow.cluster.settings.secrets import Secrets
 from hedgerow.errors import Unavailable
 from hedgerow.storage.objects import Absent
-from hedgerow.util.ciphers import with_quicker_cipher
 from hedgerow.util.tasks import drop_frames, spawn
+from hedgerow.util.tls import with_quicker_cipher
 
 Handler: TypeAlias = Callable[[bytes], Awaitable[Body]]
 Hint: TypeAlias = Callable[[bytes], None]

@@ -1,8 +1,4 @@
-"""Gives a node's connections their transports. TLS runs in aiofastnet, which calls OpenSSL from C.
-
-uvloop's own TLS goes through Python for each record of 16 KiB, and keeps large buffers for each connection.
-See `journal/crowds-of-workers.md`.
-"""
+"""Opening a node's connections: resolving names, and running TLS."""
 
 import asyncio
 import socket
@@ -11,6 +7,15 @@ from collections.abc import Callable
 from typing import TypeVar
 
 import aiofastnet
+from aiohttp.abc import AbstractResolver, ResolveResult
+
+from hedgerow.util import sockets
+
+# ------------------------------------------------------------------------------------------------------------
+# Gives a node's connections their transports. TLS runs in aiofastnet, which calls OpenSSL from C.
+#
+# uvloop's own TLS goes through Python for each record of 16 KiB, and keeps large buffers for each connection.
+# See `journal/crowds-of-workers.md`.
 
 P = TypeVar("P", bound=asyncio.BaseProtocol)
 
@@ -45,3 +50,38 @@ async def start(
     if tls and IS_NATIVE:
         return await aiofastnet.create_connection(loop, make, sock=connection, ssl=tls, server_hostname=name)
     return await loop.create_connection(make, sock=connection, ssl=tls, server_hostname=name if tls else None)
+
+
+# ------------------------------------------------------------------------------------------------------------
+# Opens a node's connections to other machines, by name.
+
+_Dialled = TypeVar("_Dialled", bound=asyncio.Protocol)
+
+
+async def dial(
+    make: Callable[[], _Dialled], host: str, port: int, tls: ssl.SSLContext | None = None
+) -> tuple[asyncio.Transport, _Dialled]:
+    """It raises `ConnectionRefusedError` only if all of the host's addresses refuse."""
+    return await sockets.connect(host, port, lambda connection: start(make, connection, tls, host))
+
+
+class Resolver(AbstractResolver):
+    """`sockets.addresses`, for aiohttp."""
+
+    async def resolve(
+        self, host: str, port: int = 0, family: socket.AddressFamily = socket.AF_INET
+    ) -> list[ResolveResult]:
+        return [
+            ResolveResult(
+                hostname=host,
+                host=address,
+                port=port,
+                family=sockets.family_of(address),
+                proto=0,
+                flags=socket.AI_NUMERICHOST,
+            )
+            for address in await sockets.addresses(host)
+        ]
+
+    async def close(self) -> None:
+        pass

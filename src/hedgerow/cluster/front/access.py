@@ -8,7 +8,7 @@ from functools import lru_cache
 from time import monotonic
 
 from hedgerow.api.access import FRESH_SECONDS, Caller
-from hedgerow.cluster.journal.vigil import Vigil
+from hedgerow.cluster.journal.suspend_detector import SuspendDetector
 from hedgerow.errors import Unauthorized
 from hedgerow.service.handlers.tokens import callers
 from hedgerow.service.tokens import FIRST_ADMIN, digest_of
@@ -27,9 +27,9 @@ class Tokens:
         admin_token: str,
         refs: Callable[[], Refs],
         now_against: Callable[[datetime], Awaitable[datetime]],
-        vigil: Vigil | None = None,
+        suspend_detector: SuspendDetector | None = None,
     ) -> None:
-        self._vigil = vigil
+        self._suspend_detector = suspend_detector
         self._admin = digest_of(admin_token)
         self._refs = refs
         self._now_against = now_against
@@ -52,8 +52,10 @@ class Tokens:
             await asyncio.shield(self._reading)
         if digest not in self._valid:
             raise Unauthorized("the token is not valid for this cluster, or has been revoked")
-        if self._vigil and not calls_the_refs:  # After a suspension, the list and the time only look fresh.
-            await self._vigil.confirm()
+        if (
+            self._suspend_detector and not calls_the_refs
+        ):  # After a suspension, the list and the time only look fresh.
+            await self._suspend_detector.confirm()
         if (caller := self._valid[digest]).expires:
             caller.require_valid(await self._now_against(caller.expires))
         return caller

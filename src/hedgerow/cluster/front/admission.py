@@ -1,15 +1,24 @@
-"""Admission: under overload, requests wait their turn unread, rather than all slowing down together.
-
-Each class of requests has a gate of its own, so none waits behind another. At a gate, tokens take turns.
-Turns alone would not help while those inside wait for something slow, so a gate also has spare room for modest tokens.
-"""
+"""Admission control: under overload, requests wait unread, and a log says where the slow ones waited."""
 
 import asyncio
-from collections import deque
-from typing import Literal, TypeAlias
+import logging
+from collections import Counter, deque
+from collections.abc import Iterator
+from time import monotonic
+from typing import Any, Literal, TypeAlias
 
 from hedgerow.api.request import COPIES, DATA_BYTES, RequestClass
+from hedgerow.cluster.calls.frames import Waits, waits
 from hedgerow.util import memory
+
+logger = logging.getLogger(__name__)
+
+
+# ------------------------------------------------------------------------------------------------------------
+# Admission: under overload, requests wait their turn unread, rather than all slowing down together.
+#
+# Each class of requests has a gate of its own, so none waits behind another. At a gate, tokens take turns. Turns
+# alone would not help while those inside wait for something slow, so a gate also has spare room for modest tokens.
 
 _Room: TypeAlias = Literal["usual", "spare", "guest", "large guest"]
 AT_FULL_COST: tuple[_Room, ...] = "guest", "large guest"
@@ -36,9 +45,9 @@ memory that all admitted requests may need."""
 class Gate:
     """A semaphore of bytes. The token that holds the least goes next, and its own requests go in order."""
 
-    def __init__(self, seats: int, capacity_bytes: int, guest_bytes: int = 0) -> None:
+    def __init__(self, slots: int, capacity_bytes: int, guest_bytes: int = 0) -> None:
         self.capacity_bytes = capacity_bytes
-        self._least = capacity_bytes // seats
+        self._least = capacity_bytes // slots
         self._most = capacity_bytes * 3 // 4
         """However large a request is, it leaves some room to the others."""
         self._guest_bytes = guest_bytes
@@ -151,3 +160,161 @@ class Place:
 
     def leave(self) -> None:
         self.gate.resize(self, 0)
+
+
+# ------------------------------------------------------------------------------------------------------------
+# The log of slow requests, with where each one waited.
+
+SLOW_SECONDS = 1.0
+STUCK_SECONDS = 20.0
+"""A request that has run for this long is logged at once, since it may never end."""
+QUIET_SECONDS = 10.0
+"""The least time between two lines about one kind of request."""
+_LEAST_SECONDS = 0.005
+
+
+class Visit:
+    """One request's time in a front. It must be made in the task that serves the request."""
+
+    __slots__ = ("began", "name", "node", "place", "release", "task", "token", "waits")
+
+    def __init__(self, name: str, node: str) -> None:
+        self.name, self.node, self.token = name, node, "nobody"
+        self.release = ""
+        """The client's release, once the token is known. It stays empty if another front handed the request over."""
+        self.began, self.task, self.waits = monotonic(), asyncio.current_task(), Waits()
+        self.place: Place | None = None
+        waits.set(self.waits)
+
+    def waited(self, stage: str, since: float) -> None:
+        if (seconds := monotonic() - since) > _LEAST_SECONDS:
+            self.waits.add("front", stage, self.node, seconds)
+
+
+class SlowLog:
+    def __init__(self) -> None:
+        self.running: set[Visit] = set()
+        self._quiet_until: dict[tuple[str, bool], float] = {}
+        self._left_out = Counter[tuple[str, bool]]()
+
+    def end(self, visit: Visit, outcome: str) -> None:
+        self.running.discard(visit)
+        if monotonic() - visit.began > SLOW_SECONDS:
+            self._log(visit, outcome, True)
+
+    async def watch_forever(self) -> None:
+        while True:
+            await asyncio.sleep(STUCK_SECONDS / 4)
+            for visit in [each for each in self.running if monotonic() - each.began > STUCK_SECONDS]:
+                self.running.remove(visit)
+                where = " > ".join(_awaits(visit.task and visit.task.get_coro()))
+                self._log(visit, f"still in {where}", False)
+
+    def _log(self, visit: Visit, state: str, has_ended: bool) -> None:
+        key, now = (visit.name, has_ended), monotonic()
+        if now < self._quiet_until.get(key, 0):
+            self._left_out[key] += 1
+            return
+        self._quiet_until[key] = now + QUIET_SECONDS
+        others = self._left_out.pop(key, 0)
+        logger.info(
+            "slow request: %s of %s, %.3f s, %s. It waited for: %s%s",
+            visit.name,
+            visit.token,
+            now - visit.began,
+            state,
+            str(visit.waits) or "nothing but this front's own work",
+            f". {others:,} more were not logged" if others else "",
+        )
+
+
+def _awaits(coroutine: Any) -> Iterator[str]:
+    while frame := getattr(coroutine, "cr_frame", None):
+        yield f"{frame.f_code.co_qualname}:{frame.f_lineno}"
+        coroutine = coroutine.cr_await
+
+
+# ------------------------------------------------------------------------------------------------------------
+# Admission for large reads. A request is first admitted by the bytes that it sent. If it then reads far more,
+# it waits for room at a second gate.
+#
+# It holds nothing of that gate while it waits there, so requests that grow cannot block each other.
+
+READ_GATE_SIZE = 64, 768 << 20
+"""How many requests each second gate admits at once, and the memory that they may take."""
+_FREE_BYTES = 512 << 10
+_STREAMED_BYTES = 64 << 20
+"""About what an operation holds at once of all that it compares, unless one read is larger."""
+_GATES: dict[RequestClass, str] = {
+    "lookup": "answer",
+    "scan": "answer",
+    "listing": "comparison",
+    "ref": "comparison",
+    "write": "comparison",
+    "upload": "comparison",
+}
+READ_GATE_NAMES = frozenset(_GATES.values())
+READ_CLASSES = frozenset(_GATES)
+
+
+class ReadAdmission:
+    """Admits what one request reads. It is the request's `tasks.room_keeper` until `end`. Most requests read too
+    little to
+    wait."""
+
+    _read_bytes = _held_bytes = 0
+    _place: Place | None = None
+    _waiting: asyncio.Lock | None = None
+    _has_ended = False
+
+    def __init__(
+        self, visit: Visit, weight: int, gates: dict[str, Gate], request_class: RequestClass
+    ) -> None:
+        self._visit, self._gates, self._class = visit, gates, request_class
+        self._allowed_bytes = weight if weight > _FREE_BYTES else _FREE_BYTES
+
+    @property
+    def _moves(self) -> bool:
+        """Whether the request gives up its place at the first gate, and keeps that at the second until its answer is
+        sent."""
+        return self._class == "lookup"
+
+    def end(self) -> None:
+        self._has_ended = True  # Work that it started may outlast it.
+        if not self._place:
+            return
+        if self._moves:
+            self._visit.place = self._place
+        else:
+            self._place.leave()
+
+    async def __call__(self, size_bytes: int) -> None:
+        self._read_bytes += size_bytes
+        keeps_all = _GATES[self._class] == "answer"
+        kept_bytes = self._read_bytes if keeps_all else min(self._read_bytes, _STREAMED_BYTES)
+        self._held_bytes = max(self._held_bytes, size_bytes, kept_bytes)
+        if self._lacks_room():
+            self._waiting = self._waiting or asyncio.Lock()
+            async with self._waiting:
+                if self._lacks_room():
+                    await self._grow()
+
+    def _lacks_room(self) -> bool:
+        return self._held_bytes > self._allowed_bytes and not self._has_ended
+
+    async def _grow(self) -> None:
+        gate, visit, began = self._gates[_GATES[self._class]], self._visit, monotonic()
+        former, self._place, self._allowed_bytes = self._place, None, 0
+        place = Place(gate, visit.token, gate.weight(COPIES * (held_bytes := self._held_bytes)))
+        if self._moves and visit.place:
+            visit.place.leave()
+        if former:
+            gate.take_back(former)  # Nobody else is let in before it has its turn again.
+        try:
+            await gate.admit(place, is_back=bool(former))
+            visit.waited("room for what it reads", began)
+            if not self._has_ended:
+                self._place, self._allowed_bytes = place, max(place.weight // COPIES, held_bytes) * 3 // 2
+        finally:
+            if self._place is not place:
+                place.leave()

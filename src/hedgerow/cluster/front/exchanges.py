@@ -24,8 +24,7 @@ from hedgerow.cluster.calls import idle
 from hedgerow.errors import Unavailable
 from hedgerow.service import wire
 from hedgerow.storage.objects import Bytes
-from hedgerow.util.pace import pace
-from hedgerow.util.tasks import spawn
+from hedgerow.util.tasks import pace, spawn
 
 JOINED_BYTES = 64 << 10
 STALLED_UPLOAD_SECONDS = 10

@@ -25,7 +25,7 @@ from hedgerow.errors import InvalidInput, Unauthorized, Unavailable
 from hedgerow.format import payloads
 from hedgerow.format.payloads import APART
 from hedgerow.service import wire
-from hedgerow.service.ranges import (
+from hedgerow.service.audio import (
     HOLDERS,
     MOST_BYTES,
     MOST_NUMBERS,
@@ -38,10 +38,10 @@ from hedgerow.service.ranges import (
     ReadRanges,
 )
 from hedgerow.storage.coding import codec
-from hedgerow.storage.coding.keys import Held
+from hedgerow.storage.coding.fragments import Held
 from hedgerow.storage.coding.pieces import FULL_BYTES
 from hedgerow.storage.gathering import get_many
-from hedgerow.storage.object_logs.bodies import Bodies, Body, Range
+from hedgerow.storage.object_logs.held import Bodies, Body, Range
 from hedgerow.storage.objects import Bytes, Objects, Span
 from hedgerow.util.tasks import Cache
 

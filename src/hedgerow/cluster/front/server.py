@@ -24,20 +24,25 @@ from hedgerow.cluster.calls.connectivity import Reach
 from hedgerow.cluster.calls.listener import Acceptor
 from hedgerow.cluster.calls.peers import Peers
 from hedgerow.cluster.calls.transports import unbuffered
-from hedgerow.cluster.front import appetite
+from hedgerow.cluster.front import admission
 from hedgerow.cluster.front.access import Tokens
-from hedgerow.cluster.front.admission import AT_FULL_COST, GUEST_BYTES, SIZES, Gate, Place
-from hedgerow.cluster.front.appetite import Appetite
-from hedgerow.cluster.front.busy import BusyHint
+from hedgerow.cluster.front.admission import (
+    AT_FULL_COST,
+    GUEST_BYTES,
+    SIZES,
+    Gate,
+    Place,
+    ReadAdmission,
+    SlowLog,
+    Visit,
+)
+from hedgerow.cluster.front.balancing import Gathering, Inbox
 from hedgerow.cluster.front.clock import Clock
-from hedgerow.cluster.front.deputy import HANDED_OVER, ON_TRIAL, Deputy
 from hedgerow.cluster.front.exchanges import JOINED_BYTES, Exchange
-from hedgerow.cluster.front.gathering import Gathering
-from hedgerow.cluster.front.handover import Inbox
-from hedgerow.cluster.front.map_news import Herald
+from hedgerow.cluster.front.forwarding import HANDED_OVER, ON_TRIAL, Deputy
 from hedgerow.cluster.front.metrics import FrontMetrics
 from hedgerow.cluster.front.ranges import Planner, RangeServer, Seals
-from hedgerow.cluster.front.slow_log import SlowLog, Visit
+from hedgerow.cluster.front.routing_hints import BusyHint, Herald
 from hedgerow.cluster.front.transfers import Transfers
 from hedgerow.cluster.home.enrich import ClusterCoordinator
 from hedgerow.cluster.journal import JournalRefs
@@ -45,26 +50,25 @@ from hedgerow.cluster.node.shared_memory import Loads
 from hedgerow.cluster.node.status import Survey
 from hedgerow.cluster.settings.config import Cluster, Node
 from hedgerow.cluster.settings.secrets import Secrets
-from hedgerow.collect.lost_parts import Past
+from hedgerow.collect.losses import Past
 from hedgerow.engine import identity
 from hedgerow.engine.coordination import helpers
-from hedgerow.engine.coordination.turns import caller_waits
+from hedgerow.engine.coordination.scheduling import caller_waits
 from hedgerow.engine.core import Engine
 from hedgerow.engine.operations.allowance import briefly, here_or_by_deputy
 from hedgerow.errors import HedgerowError, InvalidInput, Unauthorized, Unavailable
 from hedgerow.format import records
 from hedgerow.format.payloads import APART
 from hedgerow.service import messages, wire
-from hedgerow.service.ranges import PLANNABLE, ReadRanges
+from hedgerow.service.audio import PLANNABLE, ReadRanges
 from hedgerow.service.registry import REQUESTS, serve
-from hedgerow.service.sizes import weigh
+from hedgerow.service.wire import weigh
 from hedgerow.storage.copies import NotingLosses
 from hedgerow.storage.objects import Bytes, Lost
-from hedgerow.storage.silence import probe
-from hedgerow.util import room
-from hedgerow.util.ciphers import granting_quicker_cipher
-from hedgerow.util.pace import pace
-from hedgerow.util.tasks import offload, spawn
+from hedgerow.storage.reachability import probe
+from hedgerow.util import tasks
+from hedgerow.util.tasks import offload, pace, spawn
+from hedgerow.util.tls import granting_quicker_cipher
 
 _SMALL_BYTES = 16 << 10
 """A body up to this is read before its request is admitted."""
@@ -144,7 +148,7 @@ class Front:
             self._secrets.admin_token,
             lambda: self._ready().refs,
             self._clock.now_against,
-            refs.vigil if refs else None,
+            refs.suspend_detector if refs else None,
         )
         self._tokens_awake = Tokens(
             self._secrets.admin_token, partial(JournalRefs, cluster, peers), Clock.of(peers).now_against
@@ -297,12 +301,14 @@ class Front:
 
         The client then gets a final refusal, where `Unavailable` would leave it in doubt.
         """
-        if not (self._refs and (vigil := self._refs.vigil) and vigil.has_slept):
+        if not (
+            self._refs and (suspend_detector := self._refs.suspend_detector) and suspend_detector.has_slept
+        ):
             return
         try:
             await self._tokens_awake.caller(http.head.token)
         except Unauthorized:
-            if vigil.has_run_none_since(visit.began):
+            if suspend_detector.has_run_none_since(visit.began):
                 raise
 
     async def _send(self, http: Exchange, visit: Visit, status: HTTPStatus, parts: list[Bytes]) -> None:
@@ -397,9 +403,11 @@ class Front:
             )  # No node holds a bucket's objects.
         here = partial(serve, self.engine or self._ready(), self._coordinator, caller, request, data)
         hunger = (
-            Appetite(visit, place.weight, gates, request_class) if request_class in appetite.CLASSES else None
+            ReadAdmission(visit, place.weight, gates, request_class)
+            if request_class in admission.READ_CLASSES
+            else None
         )
-        room.keeper.set(hunger)
+        tasks.room_keeper.set(hunger)
         try:
             with pace if request_class in _QUICK else _NOT_PACED:
                 if head.query and (trial := ON_TRIAL.fullmatch(head.query)):
@@ -412,7 +420,7 @@ class Front:
                     )
         finally:
             if hunger:
-                room.keeper.set(None)
+                tasks.room_keeper.set(None)
                 hunger.end()
         if kind in _MAY_LEAVE_A_MARK and _must_leave_a_mark(request) and not (engine := self._ready()).role:
             await identity.stamp(engine.refs, engine.objects, engine.store)
@@ -450,7 +458,7 @@ class Front:
 
 def _gates() -> dict[str, Gate]:
     first: dict[str, Gate] = {name: Gate(*size, GUEST_BYTES.get(name, 0)) for name, size in SIZES.items()}
-    return first | {name: Gate(*appetite.SIZE) for name in appetite.GATE_NAMES}
+    return first | {name: Gate(*admission.READ_GATE_SIZE) for name in admission.READ_GATE_NAMES}
 
 
 def _is_handed_over(query: str) -> bool:

@@ -71,7 +71,7 @@ class ClusterCoordinator:
 
 
 @dataclass
-class _Seat:
+class _Ownership:
     """What this home knows of one job. `run` is set while the key, at `revision`, is this process's."""
 
     run: Run | None = None
@@ -90,7 +90,7 @@ class RunHome:
         self._me = me
         self._peers = peers
         self._refs = refs
-        self._seats: dict[str, _Seat] = {}
+        self._ownerships: dict[str, _Ownership] = {}
         self._is_stopping = False
 
     def handlers(self) -> Mapping[str, Handler]:
@@ -105,9 +105,9 @@ class RunHome:
         """Give each run to the home that would take it over, and coordinate none from now on."""
         self._is_stopping, giving = True, []
         others = [node for node in self._peers.live.active() if node != self._me]
-        for seat in self._seats.values():
-            if (run := seat.run) and others:
-                seat.run, given = None, _Handover(run.job, seat.revision, STATE_VERSION, save(run))
+        for ownership in self._ownerships.values():
+            if (run := ownership.run) and others:
+                ownership.run, given = None, _Handover(run.job, ownership.revision, STATE_VERSION, save(run))
                 giving.append(_HAND_OVER.first(self._peers, candidates(others, run.job.id()), given))
         await asyncio.gather(*giving, return_exceptions=True)
 
@@ -117,13 +117,13 @@ class RunHome:
         self._refuse_if_stopping()
         if given.state_version != STATE_VERSION or not (run := restore(given.state)):
             raise Unavailable(f"{self._me.name} cannot read the state of that run")
-        seat = self._seats.setdefault(key := OWNER + given.job.id(), _Seat())
-        seat.given, seat.checked = (given.revision, run), -math.inf
+        ownership = self._ownerships.setdefault(key := OWNER + given.job.id(), _Ownership())
+        ownership.given, ownership.checked = (given.revision, run), -math.inf
 
         async def claim() -> None:
             with suppress(Unavailable):
                 pauses = repeat(_CLAIM_PAUSE_SECONDS, _CLAIM_TRIES)
-                await retry(partial(self._find_owner, key, seat, given.job), pauses, Unavailable)
+                await retry(partial(self._find_owner, key, ownership, given.job), pauses, Unavailable)
 
         spawn(claim())
 
@@ -135,74 +135,91 @@ class RunHome:
         """Forget the runs that their workers abandoned."""
         while True:
             await asyncio.sleep(_SWEEP_SECONDS)
-            for key, seat in list(self._seats.items()):
-                await self._end_if_over(key, seat)
-                if not seat.run and not seat.lock.locked() and monotonic() - seat.checked > _SWEEP_SECONDS:
-                    del self._seats[key]
+            for key, ownership in list(self._ownerships.items()):
+                await self._end_if_over(key, ownership)
+                if (
+                    not ownership.run
+                    and not ownership.lock.locked()
+                    and monotonic() - ownership.checked > _SWEEP_SECONDS
+                ):
+                    del self._ownerships[key]
 
     async def _runs(self, _: None) -> list[RunInfo]:
-        runs = (seat.run for seat in self._seats.values() if seat.run)
+        runs = (ownership.run for ownership in self._ownerships.values() if ownership.run)
         return [info for run in runs if (info := run.info(monotonic()))]
 
     async def _sync(self, messages: list[Sync], pass_on: bool = True) -> list[Reply]:
         job = messages[0].job
         key = OWNER + job.id()
-        seat = self._seats.setdefault(key, _Seat())
-        await self._find_owner(key, seat, job)
-        if seat.run:
-            replies = [seat.run.sync(message, monotonic()) for message in messages]
-            await self._end_if_over(key, seat)
+        ownership = self._ownerships.setdefault(key, _Ownership())
+        await self._find_owner(key, ownership, job)
+        if ownership.run:
+            replies = [ownership.run.sync(message, monotonic()) for message in messages]
+            await self._end_if_over(key, ownership)
             return replies
-        if not pass_on or seat.owner not in self._peers.live.nodes:
+        if not pass_on or ownership.owner not in self._peers.live.nodes:
             raise Unavailable("the enrichment run is moving to another node")
         try:
-            reply = await _SYNC_PASSED_ON.call(self._peers, self._peers.live.nodes[seat.owner], messages)
+            reply = await _SYNC_PASSED_ON.call(self._peers, self._peers.live.nodes[ownership.owner], messages)
         except Unavailable:
             now = monotonic()
-            recent = seat.failing if seat.failing and now - seat.failing[1] < LEASE_SECONDS else (now, now)
-            seat.failing, seat.checked = (recent[0], now), -math.inf
+            recent = (
+                ownership.failing
+                if ownership.failing and now - ownership.failing[1] < LEASE_SECONDS
+                else (now, now)
+            )
+            ownership.failing, ownership.checked = (recent[0], now), -math.inf
             raise
-        seat.failing = None
+        ownership.failing = None
         return reply
 
-    async def _find_owner(self, key: str, seat: _Seat, job: Job) -> None:
-        async with seat.lock:
-            if monotonic() - seat.checked > _RECHECK_SECONDS:
-                await self._check(key, seat)
+    async def _find_owner(self, key: str, ownership: _Ownership, job: Job) -> None:
+        async with ownership.lock:
+            if monotonic() - ownership.checked > _RECHECK_SECONDS:
+                await self._check(key, ownership)
             self._refuse_if_stopping()
-            if not seat.run and self._is_vacant(seat):
-                await self._claim(key, seat, job)
+            if not ownership.run and self._is_vacant(ownership):
+                await self._claim(key, ownership, job)
 
-    async def _check(self, key: str, seat: _Seat) -> None:
+    async def _check(self, key: str, ownership: _Ownership) -> None:
         (entry,) = await self._refs.get(key)
         owner, revision = (entry.value.decode(), entry.revision) if entry else (None, 0)
-        if revision != seat.revision:
-            seat.run, seat.owner, seat.revision, seat.failing = None, owner, revision, None
+        if revision != ownership.revision:
+            ownership.run, ownership.owner, ownership.revision, ownership.failing = (
+                None,
+                owner,
+                revision,
+                None,
+            )
         # A claim whose answer was lost has made this home the owner.
-        if seat.given and seat.given[0] != revision and (seat.run or owner != self._me.id):
-            seat.given = None
-        seat.checked = monotonic()
+        if ownership.given and ownership.given[0] != revision and (ownership.run or owner != self._me.id):
+            ownership.given = None
+        ownership.checked = monotonic()
 
-    def _is_vacant(self, seat: _Seat) -> bool:
-        if seat.given or seat.owner == self._me.id or seat.owner not in self._peers.live.nodes:
+    def _is_vacant(self, ownership: _Ownership) -> bool:
+        if ownership.given or ownership.owner == self._me.id or ownership.owner not in self._peers.live.nodes:
             return True
-        return seat.failing is not None and seat.failing[1] - seat.failing[0] > _TAKEOVER_SECONDS
+        return (
+            ownership.failing is not None and ownership.failing[1] - ownership.failing[0] > _TAKEOVER_SECONDS
+        )
 
-    async def _claim(self, key: str, seat: _Seat, job: Job) -> None:
-        if revision := await self._refs.commit({key: seat.revision}, {key: self._me.id.encode()}):
-            if seat.given:
-                seat.run, seat.given = seat.given[1], None
-                seat.run.heard = monotonic()
+    async def _claim(self, key: str, ownership: _Ownership, job: Job) -> None:
+        if revision := await self._refs.commit({key: ownership.revision}, {key: self._me.id.encode()}):
+            if ownership.given:
+                ownership.run, ownership.given = ownership.given[1], None
+                ownership.run.heard = monotonic()
             else:
-                seat.run = Run(job, monotonic(), secrets.randbits(62), inherited=bool(seat.revision))
-            seat.owner, seat.revision, seat.failing = self._me.id, revision, None
+                ownership.run = Run(
+                    job, monotonic(), secrets.randbits(62), inherited=bool(ownership.revision)
+                )
+            ownership.owner, ownership.revision, ownership.failing = self._me.id, revision, None
         else:
-            await self._check(key, seat)
+            await self._check(key, ownership)
 
-    async def _end_if_over(self, key: str, seat: _Seat) -> None:
-        if seat.run and seat.run.is_over(monotonic()):
-            seat.run = None
-            async with seat.lock:
+    async def _end_if_over(self, key: str, ownership: _Ownership) -> None:
+        if ownership.run and ownership.run.is_over(monotonic()):
+            ownership.run = None
+            async with ownership.lock:
                 with suppress(Unavailable):
-                    if not seat.run and await self._refs.commit({key: seat.revision}, {key: None}):
-                        seat.owner, seat.revision = None, 0
+                    if not ownership.run and await self._refs.commit({key: ownership.revision}, {key: None}):
+                        ownership.owner, ownership.revision = None, 0

@@ -1,10 +1,10 @@
 """The index in a cluster. Its slots are divided into shares, and the map gives each share three holders.
 
-in a front    client -> division -> rounds -> announcing, beat, holders
-in `index`    server -> holding -> answering, hearing, helping, copying, folders
+in a front    client -> rounds -> holders
+in `index`    server -> holding -> hearing, helping, copying, folders
 in `keeper`   storing, which puts runs in the `catalog` for `copying`
               archive, which makes one more share, for old op ids
-in `home`     home; warden, which changes the map by the rules of `map.shares`
+in `home`     balancer, which changes the map by the rules of `map.shares`
 """
 
 from hedgerow.cluster.indexing.client import ClusterIndex

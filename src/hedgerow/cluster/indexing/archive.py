@@ -21,8 +21,8 @@ from hedgerow.format.index_runs import ARCHIVE_APART
 from hedgerow.format.segment import Segment
 from hedgerow.index import extents
 from hedgerow.index.feed import Log
+from hedgerow.index.interface import ALL, Slots
 from hedgerow.index.run import Extent
-from hedgerow.index.slots import ALL, Slots
 from hedgerow.storage.objects import Bytes
 from hedgerow.storage.refs import Refs
 

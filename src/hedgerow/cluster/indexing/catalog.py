@@ -10,8 +10,8 @@ from typing import NamedTuple
 from hedgerow.collect import keys
 from hedgerow.format import index_runs, records
 from hedgerow.format.index_runs import StoredRun
+from hedgerow.index.interface import Slots
 from hedgerow.index.run import Extent
-from hedgerow.index.slots import Slots
 from hedgerow.storage.objects import Objects
 from hedgerow.storage.refs import Guard, Refs
 

@@ -14,14 +14,14 @@ from itertools import repeat, takewhile
 from pathlib import Path
 
 from hedgerow.cluster.indexing.catalog import Catalog, extent_of
+from hedgerow.cluster.indexing.co_holders import CoHolders, Progress
 from hedgerow.cluster.indexing.downloads import OF_OTHERS, PARTS_AT_ONCE, Download, Lanes
-from hedgerow.cluster.indexing.fellows import Fellows, Progress
 from hedgerow.errors import Unavailable
 from hedgerow.format.index_runs import StoredRun
 from hedgerow.index import extents, histories
+from hedgerow.index.interface import Slots
 from hedgerow.index.run import Damaged, Extent
 from hedgerow.index.shard import Shard
-from hedgerow.index.slots import Slots
 from hedgerow.storage import own_files
 from hedgerow.util.tasks import abandon, map_limited, retry, spawn
 
@@ -31,7 +31,7 @@ _TRIES = 2
 """A stored run is taken this often. If the shard found fault with it each time, it is dropped, and so stored again."""
 _BACKGROUND_READS = 4
 _SHARED_BYTES = 32 << 20
-"""A holder that lacks so much shares the work with its `Fellows`."""
+"""A holder that lacks so much shares the work with its `CoHolders`."""
 _DEALING_SECONDS = 0.5
 _PRESSING_SECONDS = 15.0
 """A holder holds up repair for this long at most while it opens runs, and as long again while it fills them."""
@@ -48,7 +48,7 @@ class Copier:
         slots: Slots,
         shard: Shard,
         folder: Path,
-        fellows: Fellows,
+        co_holders: CoHolders,
         is_level: Callable[[], bool],
     ) -> None:
         """`is_level` says whether the shard has read the log's tail."""
@@ -56,7 +56,7 @@ class Copier:
         self._downloads: list[Download] = []
         self._tries, self._faults = Counter[str](), Counter[str]()
         self._lanes, self._now = Lanes(), asyncio.get_running_loop().time
-        self._fellows, self._is_level = fellows, is_level
+        self._co_holders, self._is_level = co_holders, is_level
         self._lacks_own_slots = False
         self._pressing_seconds = {True: _PRESSING_SECONDS, False: _PRESSING_SECONDS}
         """What is left of them, by whether it has runs to fill."""
@@ -70,7 +70,7 @@ class Copier:
     def missing_segments(self) -> int:
         """About how many segments' worth of the shard's runs has yet to come.
 
-        It falls with the bytes, or the warden would take the holder for stuck. Runs of different slots overlap.
+        It falls with the bytes, or the balancer would take the holder for stuck. Runs of different slots overlap.
         """
         if not self._downloads:
             return 0
@@ -169,16 +169,16 @@ class Copier:
         """Until the holders together have one copy, and so answer at full speed, they have the links to themselves."""
         try:
             while self._downloads or self._copies:
-                await self._fellows.deal(last, size_bytes, self.progress())
+                await self._co_holders.deal(last, size_bytes, self.progress())
                 is_urgent = (
                     self._lacks_own_slots or not self._is_level()
-                ) and not self._fellows.has_whole_one
+                ) and not self._co_holders.has_whole_one
                 if is_urgent and self._pressing_seconds[is_filling := bool(self._downloads)] > 0:
                     self._pressing_seconds[is_filling] -= _DEALING_SECONDS
-                    spawn(self._fellows.hold_up_repair())
+                    spawn(self._co_holders.hold_up_repair())
                 await asyncio.sleep(_DEALING_SECONDS)
         finally:
-            self._fellows.end()
+            self._co_holders.end()
             self._sharing = None
 
     async def _open(self, download: Download) -> bool:
@@ -195,7 +195,7 @@ class Copier:
 
         async def take(own: Slots, rank: int, step: tuple[Download, int]) -> None:
             nonlocal read_at
-            if own != self._fellows.own:
+            if own != self._co_holders.own:
                 return
             del left[step]
             download, part = step
@@ -219,7 +219,7 @@ class Copier:
             steps = [(it, part) for it in downloads for part in range(it.stored.part_count)]
             left = dict.fromkeys(sorted(steps, key=lambda it: it[1]))
             while left:
-                own = self._fellows.own
+                own = self._co_holders.own
                 ranks = {it: it.ranks(own) for it in downloads}
                 rank = min(ranks[it][part] for it, part in left)
                 due = [(it, part) for it, part in left if ranks[it][part] == rank]

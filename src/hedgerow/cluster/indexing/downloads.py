@@ -16,8 +16,8 @@ from hedgerow.errors import Unavailable
 from hedgerow.format import index_runs
 from hedgerow.format.claims import I64, Claims, Mask, Squeezed
 from hedgerow.format.index_runs import StoredRun
+from hedgerow.index.interface import Slots, members
 from hedgerow.index.run import HEADER_BYTES, Damaged, Run, Sought
-from hedgerow.index.slots import Slots, members
 from hedgerow.storage.gathering import get_many
 from hedgerow.storage.objects import Bytes, Lost
 from hedgerow.util.tasks import spawn

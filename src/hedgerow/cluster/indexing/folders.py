@@ -1,21 +1,25 @@
-"""A node's `index/` has a folder for each share. Its name is the first half of the history's, and then the slots.
-
-The archive's has no slots in its name.
-"""
+"""The folders of a node's shares of the index, and what its `home` answers about them."""
 
 import asyncio
 from collections import Counter
-from collections.abc import Collection
+from collections.abc import Collection, Mapping
 from contextlib import suppress
 from pathlib import Path
 from typing import NoReturn
 
+from hedgerow.cluster.calls.serving import Handler
+from hedgerow.cluster.indexing.protocol import CRAMPED, IS_MARKED
 from hedgerow.cluster.map.live import LiveMap
-from hedgerow.cluster.settings.config import Node
+from hedgerow.cluster.settings.config import Cluster, Node
 from hedgerow.index import histories, run
+from hedgerow.index.interface import Slots
 from hedgerow.index.run import Damaged, Extent, Run
-from hedgerow.index.slots import Slots
 from hedgerow.storage import own_files
+
+# ------------------------------------------------------------------------------------------------------------
+# A node's `index/` has a folder for each share. Its name is the first half of the history's, and then the slots.
+#
+# The archive's has no slots in its name.
 
 _HALF = 8
 _OLD_SPARES = "repair/index"
@@ -90,3 +94,21 @@ async def remove_when_unused(live: LiveMap) -> NoReturn:
 
 def _folders(me: Node) -> list[Path]:
     return own_files.folders(Path(me.data, "index"), histories.NAME)
+
+
+# ------------------------------------------------------------------------------------------------------------
+# What a node's `home` answers about its index.
+
+_MEMORY_SHARE = 1 / 3
+"""Of a node's memory, for the ids of one share."""
+
+
+def home_handlers(cluster: Cluster, me: Node) -> Mapping[str, Handler]:
+    async def is_marked(_: None) -> bool:
+        return any(it.index for it in cluster.nodes if it.name == me.name)
+
+    async def cramped(_: None) -> list[Slots]:
+        room = cluster.memory_gb_per_core * 1e9 * me.cores * _MEMORY_SHARE
+        return [slots for slots, size in (await asyncio.to_thread(sizes, me)).items() if size > room]
+
+    return IS_MARKED.served_by(is_marked) | CRAMPED.served_by(cramped)

@@ -12,7 +12,7 @@ from hedgerow.errors import Unavailable
 from hedgerow.format.claims import Squeezed
 from hedgerow.format.segment import Segment
 from hedgerow.index.feed import Fed, Feed, Log, count_in
-from hedgerow.index.slots import Slots
+from hedgerow.index.interface import Slots
 from hedgerow.index.table import size_of
 from hedgerow.util.tasks import Cache, map_limited
 

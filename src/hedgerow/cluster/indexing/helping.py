@@ -13,14 +13,14 @@ from itertools import islice
 
 from hedgerow.cluster.calls.peers import Peers
 from hedgerow.cluster.indexing.protocol import OVERHEAD_BYTES, WORK_OUT, Wanted, words_producer
-from hedgerow.cluster.replicas.haste import hurrying
+from hedgerow.cluster.replicas.throttle import hurrying
 from hedgerow.cluster.settings.config import Node
-from hedgerow.engine.incarnation import Replaced
+from hedgerow.engine.identity import Replaced
 from hedgerow.errors import Unavailable
 from hedgerow.format.claims import squeeze
 from hedgerow.format.segment import Segment
 from hedgerow.index.feed import Feed, Log, in_slots
-from hedgerow.index.slots import ALL, Slots
+from hedgerow.index.interface import ALL, Slots
 from hedgerow.index.twins import signature
 from hedgerow.storage.objects import Bytes
 from hedgerow.util.tasks import Cache, abandon, map_limited, spawn

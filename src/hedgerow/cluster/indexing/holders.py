@@ -9,8 +9,7 @@ from functools import partial
 from typing import Generic, NamedTuple, TypeVar
 
 from hedgerow.api.timeouts import INDEX_HEDGE_SECONDS
-from hedgerow.cluster.calls.delays import Delay
-from hedgerow.cluster.calls.peers import Peers
+from hedgerow.cluster.calls.peers import Delay, Peers
 from hedgerow.cluster.indexing.protocol import Frequent, Part
 from hedgerow.cluster.settings.config import Node
 from hedgerow.errors import Unavailable

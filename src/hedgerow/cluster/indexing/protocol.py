@@ -15,12 +15,10 @@ from hedgerow.cluster.map.record import Map, Share
 from hedgerow.cluster.settings.config import Node
 from hedgerow.format.claims import Claims, Matches, squeeze_matches
 from hedgerow.format.segment import Segment
-from hedgerow.index.interface import NO_MATCHES
-from hedgerow.index.slots import Slots
+from hedgerow.index.interface import NO_MATCHES, Slots
 
 Request = TypeVar("Request")
 Answer = TypeVar("Answer")
-
 ARCHIVE: Slots = 0
 """Names the share that has the archive's keys, where a share's slots are expected. That share has its keys in all
 slots."""
@@ -175,3 +173,12 @@ IS_MARKED = Method[None, bool]("home", "is_marked")
 CRAMPED = Method[None, list[Slots]]("home", "cramped")
 """The node's shares that take too much of its memory."""
 REBUILD = Method[Addressed, None]("index", "rebuild")
+
+
+# ------------------------------------------------------------------------------------------------------------
+# What the balancer and `status` ask of a holder whose position is behind, to learn why.
+
+REACHED = Method[None, int | None]("index", "reached")
+"""As `POSITION`, but counting the stored runs that it has yet to copy, from which it can answer."""
+CALLS_OUT = Method[None, bool]("index", "calls_out")
+"""Whether it can read from the journal. A holder that can only be called gets no further in the log."""

@@ -13,17 +13,16 @@ from typing import NoReturn, TypeVar
 
 from hedgerow.cluster.calls.peers import Peers
 from hedgerow.cluster.calls.serving import Handler, Hint
-from hedgerow.cluster.indexing import archive, folders, health, protocol
-from hedgerow.cluster.indexing.answering import Answerer
+from hedgerow.cluster.indexing import archive, folders, protocol
 from hedgerow.cluster.indexing.catalog import Catalog
-from hedgerow.cluster.indexing.fellows import PASS_ON, PROGRESS, Fellows, Passed, Progress, Returned
+from hedgerow.cluster.indexing.co_holders import PASS_ON, PROGRESS, CoHolders, Passed, Progress, Returned
 from hedgerow.cluster.indexing.helping import Helpers
-from hedgerow.cluster.indexing.holding import Holding
+from hedgerow.cluster.indexing.holding import Answerer, Holding
 from hedgerow.cluster.indexing.protocol import ARCHIVE, Addressed, Announcement
-from hedgerow.engine.incarnation import Replaced
+from hedgerow.engine.identity import Replaced
 from hedgerow.errors import Unavailable
 from hedgerow.index.feed import Log
-from hedgerow.index.slots import Slots
+from hedgerow.index.interface import Slots
 from hedgerow.util.tasks import side_by_side, spawn
 
 T = TypeVar("T")
@@ -54,8 +53,8 @@ class ShardServer:
             **protocol.REBUILD.served_by(lambda asked: self._holding(asked).rebuild()),
             **protocol.WORK_OUT.served_by(self._helpers.answer),
             **protocol.POSITION.served_by(lambda _: self._least(Holding.watch)),
-            **health.REACHED.served_by(lambda _: self._least(attrgetter("shard.position"))),
-            **health.CALLS_OUT.served_by(self._calls_out),
+            **protocol.REACHED.served_by(lambda _: self._least(attrgetter("shard.position"))),
+            **protocol.CALLS_OUT.served_by(self._calls_out),
             **protocol.HELD.served_by(self._held),
         }
 
@@ -104,8 +103,8 @@ class ShardServer:
 
     def _open(self, slots: Slots) -> Holding:
         catalog, log = archive.sources_of(slots, self._catalog, self._log)
-        fellows = Fellows(self._peers, self._incarnation, slots)
-        return Holding(self._peers, self._history, slots, log, self._helpers, catalog, fellows)
+        co_holders = CoHolders(self._peers, self._incarnation, slots)
+        return Holding(self._peers, self._history, slots, log, self._helpers, catalog, co_holders)
 
     async def _answer(self, work: Callable[[Answerer, Asked], Awaitable[T]], asked: Asked) -> T:
         await self._live.confirm(asked.voters_term)

@@ -24,10 +24,9 @@ from hedgerow.errors import Unavailable
 from hedgerow.format.index_runs import StoredRun
 from hedgerow.format.records import encode
 from hedgerow.index import extents
-from hedgerow.index.checkpoints import Erasures
-from hedgerow.index.feed import Log
+from hedgerow.index.feed import Erasures, Log
+from hedgerow.index.interface import ALL, Slots
 from hedgerow.index.run import Damaged, Extent, Run, new_seed
-from hedgerow.index.slots import ALL, Slots
 from hedgerow.storage.objects import object_name
 from hedgerow.storage.reserve import Filling
 from hedgerow.util.tasks import map_limited, retry, side_by_side

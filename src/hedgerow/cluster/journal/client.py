@@ -13,14 +13,11 @@ from msgspec import Raw, msgpack
 
 from hedgerow.api.timeouts import AVOIDED_SECONDS, ELECTION_SECONDS, JOURNAL_HEDGE_SECONDS
 from hedgerow.cluster.calls.connectivity import Reach
-from hedgerow.cluster.calls.frames import Body
+from hedgerow.cluster.calls.frames import Body, waits
 from hedgerow.cluster.calls.link import Declined
 from hedgerow.cluster.calls.methods import Answer, Method, Request
 from hedgerow.cluster.calls.peers import Failover, Peers, Score
-from hedgerow.cluster.calls.traffic import waits
-from hedgerow.cluster.journal.beat import HURRY, OLDEST_SECONDS, Phase, Rounds
 from hedgerow.cluster.journal.consensus.election import Order, are_foreign
-from hedgerow.cluster.journal.lists import Lists
 from hedgerow.cluster.journal.protocol import (
     ALLOW,
     COMMIT,
@@ -39,12 +36,13 @@ from hedgerow.cluster.journal.protocol import (
     Status,
     Voting,
 )
-from hedgerow.cluster.journal.vigil import Vigil
+from hedgerow.cluster.journal.rounds import HURRY, OLDEST_SECONDS, Lists, Phase, Rounds
+from hedgerow.cluster.journal.suspend_detector import SuspendDetector
 from hedgerow.cluster.map.record import Map
 from hedgerow.cluster.settings.config import Cluster, Node, Role, majority
 from hedgerow.errors import InvalidInput, Unavailable
 from hedgerow.storage.hedging import first_answer
-from hedgerow.storage.refs import REIGN, Entry, Guard, Life
+from hedgerow.storage.refs import LEADER_TERM, Entry, Guard, Life
 from hedgerow.util.tasks import abandon, spawn
 
 _SEARCH_SECONDS = 5 * ELECTION_SECONDS
@@ -82,7 +80,7 @@ class JournalRefs:
         self.reach = Reach(peers, peers.live.voters)
         self.on_parting: Callable[[], None] = lambda: None
         """Called before any answer is taken from a journal that lacks what an earlier answer showed."""
-        self.vigil: Vigil | None = None
+        self.suspend_detector: SuspendDetector | None = None
         self._last_leader: Node | None = None
         self._lead: Lead | None = None
         self._proved_at = -inf
@@ -101,7 +99,9 @@ class JournalRefs:
         """Whether calls wait for the leader's beat here. That saves messages where many requests are under way."""
         self._gets = self.lists(GET.name, self._get_all)
         self._quick_gets = self.lists(GET.name, self._get_all, self.early_rounds)
-        """Reads with `REIGN` travel apart from the others, since that key allows a stale answer to its whole list."""
+        """Reads with `LEADER_TERM` travel apart from the others, since that key allows a stale answer to its whole
+        list.
+        """
         self._commits = self.lists(COMMIT.name, self._commit_all)
         peers.on_suspicion.append(self._suspect)
         peers.live.on_change.append(self._doubt_if_outdated)
@@ -122,7 +122,7 @@ class JournalRefs:
 
     async def get(self, *keys: str) -> list[Entry | None]:
         # Keys that cannot be encoded fail here, before they have joined a list.
-        return await (self._quick_gets if REIGN in keys else self._gets).add(keys, len(_encode(keys)))
+        return await (self._quick_gets if LEADER_TERM in keys else self._gets).add(keys, len(_encode(keys)))
 
     async def _get_all(self, reads: list[tuple[str, ...]]) -> list[list[Entry | None]]:
         wanted = tuple(dict.fromkeys(chain.from_iterable(reads)))
@@ -267,7 +267,7 @@ class JournalRefs:
             self._peers.avoid(leader, "home", seconds if self._home_failed_at < inf else 0)
 
     def _send(self, node: Node, body: bytes, call: Callable[[Body], Awaitable[bytes]]) -> Awaitable[bytes]:
-        return self.vigil.send(node, body, call) if self.vigil else call(body)
+        return self.suspend_detector.send(node, body, call) if self.suspend_detector else call(body)
 
     async def _home(self, tried: list[Node]) -> Node:
         leader, peers = self._leader or await self._find(), self._peers

@@ -1,23 +1,36 @@
-"""Does a member's writing in a thread, in order, with one sync for all that has gathered meanwhile."""
+"""A member's disk: writing its journal, reading it again after an error, and noticing an old copy of it."""
 
 import asyncio
 import logging
+import os
 import queue
 import threading
 import time
-from collections.abc import Callable
+from collections.abc import Callable, Sequence
 from contextlib import suppress
 from functools import partial
 from itertools import count
+from pathlib import Path
+from time import monotonic
 from typing import TypeAlias
 
+import msgspec
+
 from hedgerow.api.timeouts import HEARTBEAT_SECONDS
-from hedgerow.cluster.journal.consensus.chain import Ancestry, Batch, Position, Voters
-from hedgerow.cluster.journal.consensus.files import Files, Image, NoRoom
+from hedgerow.cluster.journal.consensus.chain import BLANK, Ancestry, Batch, Position, Voters
+from hedgerow.cluster.journal.consensus.files import Files, Image, NoRoom, frame, unframe
 from hedgerow.cluster.journal.consensus.key_map import View
-from hedgerow.cluster.journal.consensus.member import Member, store_id
+from hedgerow.cluster.journal.consensus.member import Member, Saved, store_id
 from hedgerow.cluster.journal.consensus.messages import Letter, Standing, Synced, Write
+from hedgerow.errors import Unavailable
+from hedgerow.storage.syncing import sync_folder
 from hedgerow.util.tasks import spawn
+
+logger = logging.getLogger(__name__)
+
+
+# ------------------------------------------------------------------------------------------------------------
+# Does a member's writing in a thread, in order, with one sync for all that has gathered meanwhile.
 
 LEAST_BATCH_BYTES = 16 << 20
 """A checkpoint is written once the batches since the last one take this much, and `_CHECKPOINTS` times what it did."""
@@ -31,8 +44,6 @@ _RETRY_SECONDS = 5
 _RETRY_TICKS = round(_RETRY_SECONDS / HEARTBEAT_SECONDS)
 
 _Job: TypeAlias = Write | Callable[[], None]
-
-logger = logging.getLogger(__name__)
 
 
 class Disk:
@@ -210,3 +221,96 @@ def _with_room(standing: Standing, write: Callable[[], None]) -> None:
             if not tries:
                 logger.warning("the journal must write its files again, and waits for room on its disk")
             time.sleep(_RETRY_SECONDS)
+
+
+# ------------------------------------------------------------------------------------------------------------
+# Reads a member's files again after a read error, which may pass. Until the member has copied another's journal, its
+# own may yet prove whole.
+
+RETRY_SECONDS = 2.0
+
+
+def load(folder: Path) -> tuple[Files, Saved, bool]:
+    """The member's files, what they hold, and whether some file cannot be read for now."""
+    saved = (files := Files(folder)).load()
+    if not files.damage:
+        return files, saved, False
+    if not _can_read(folder):
+        return files, saved, True
+    return (files := Files(folder)), files.load(), False
+
+
+async def watch(folder: Path, files: Files) -> None:
+    """Raise once the damaged files can be read, so that the process starts again."""
+    while files.damage:
+        if await asyncio.to_thread(_can_read, folder) and files.damage:
+            raise Unavailable(f"{folder} can be read again")
+        await asyncio.sleep(RETRY_SECONDS)
+
+
+def _can_read(folder: Path) -> bool:
+    try:
+        for path in filter(Path.is_file, folder.iterdir()):
+            path.read_bytes()
+    except OSError as error:
+        return isinstance(error, FileNotFoundError)
+    return True
+
+
+# ------------------------------------------------------------------------------------------------------------
+# How far a member's journal has ever reached. It is kept outside `journal/`, so that an old copy of that shows.
+#
+# It is synced after the journal, and before the acknowledgement. So even after a power cut it has all that the member
+# has acknowledged, and nothing that the journal never had. `journal/marks-for-pins.md` says why the two syncs cannot
+# overlap.
+
+_LOOK_SECONDS = 1
+"""If the file is deleted, it is made again within this time. It is not checked at every write, since each call delays a
+commit."""
+
+
+class HighWater:
+    def __init__(self, data: str | Path, tail: Position) -> None:
+        """`tail` is the journal's end. The last process may have ended before it noted that, and this one can
+        acknowledge it."""
+        self._path = Path(data, "high-water")
+        self._descriptor = -1
+        self._tail, self._noted = tail, BLANK
+        self._look_at = 0.0
+
+    def read(self, store: str) -> Position:
+        with suppress(OSError, msgspec.DecodeError):
+            for payload in unframe(self._path.read_bytes()).payloads:
+                its, position = msgspec.msgpack.decode(payload, type=tuple[str, Position])
+                if its == store != "":
+                    return position
+        return BLANK
+
+    def keep(self, synced: Sequence[Write]) -> None:
+        """Note how far these writes reach, before their letters are sent. A member that cannot write this file goes on
+        without it."""
+        for write in synced:
+            if end := write.batches[-1].end if write.batches else write.snapshot and write.snapshot.position:
+                self._tail = end
+        letters = (letter for write in synced for _, letter in write.letters)
+        if self._tail != self._noted and any(isinstance(it, Synced) for it in letters):
+            with suppress(OSError):
+                self._write(synced[-1].standing.store)
+
+    def close(self) -> None:
+        if self._descriptor >= 0:
+            os.close(self._descriptor)
+            self._descriptor = -1
+
+    def _write(self, store: str) -> None:
+        if self._descriptor >= 0 and monotonic() >= self._look_at:
+            self._look_at = monotonic() + _LOOK_SECONDS
+            if not os.fstat(self._descriptor).st_nlink:
+                self.close()
+        if self._descriptor < 0:
+            self._noted = BLANK
+            self._descriptor = os.open(self._path, os.O_WRONLY | os.O_CREAT | os.O_DSYNC, 0o600)
+        os.pwrite(self._descriptor, frame(msgspec.msgpack.encode((store, self._tail)), 0), 0)
+        if self._noted == BLANK:
+            sync_folder(self._path.parent)
+        self._noted = self._tail

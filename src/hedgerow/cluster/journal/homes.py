@@ -16,19 +16,18 @@ from hedgerow.cluster.calls.link import Declined
 from hedgerow.cluster.calls.methods import Method
 from hedgerow.cluster.calls.serving import Handler, Prompt, Reply, failure
 from hedgerow.cluster.journal import JournalRefs
-from hedgerow.cluster.journal.log_calls import APPEND, ENTRIES
-from hedgerow.cluster.journal.vigil import punctual
+from hedgerow.cluster.journal.protocol import Decided, LeaderMethod
+from hedgerow.cluster.journal.suspend_detector import punctual
 from hedgerow.engine.core import LocalCommitter
 from hedgerow.engine.data.segment_log import Fence
-from hedgerow.engine.graph.commits import Commits
-from hedgerow.engine.graph.packs import MOVE_SECONDS, QUEUE_RIDING_BYTES, Packs
-from hedgerow.engine.incarnation import BoundRefs, Replaced
+from hedgerow.engine.graph.commits import MOVE_SECONDS, QUEUE_INLINE_BYTES, Commits, Packs
+from hedgerow.engine.identity import BoundRefs, Replaced
 from hedgerow.engine.landing.batch import Proposal
 from hedgerow.errors import Unavailable
 from hedgerow.format.records import encode
 from hedgerow.format.segment import Segment
 from hedgerow.storage.objects import Objects
-from hedgerow.storage.silence import probe
+from hedgerow.storage.reachability import probe
 from hedgerow.util.tasks import spawn
 
 _CACHE_BYTES = 64 << 20
@@ -96,7 +95,7 @@ class QueueHome:
 
     def open(self, refs: BoundRefs, objects: Objects, journal: JournalRefs | None = None) -> None:
         packs = Packs(refs, objects)
-        packs.move_seconds, packs.riding_bytes = MOVE_SECONDS, QUEUE_RIDING_BYTES
+        packs.move_seconds, packs.inline_bytes = MOVE_SECONDS, QUEUE_INLINE_BYTES
         self._committer = LocalCommitter(refs, Commits(packs, _CACHE_BYTES))
         self._committer.queues.most_flights = _FLIGHTS
         self._committer.queues.swaps.patience_seconds = _RACING_SECONDS
@@ -163,3 +162,12 @@ class QueueHome:
         if not self._committer:
             return reply(Declined("it has yet to open the store"))
         self._land(body, reply)
+
+
+# ------------------------------------------------------------------------------------------------------------
+# The leader's calls for the log of segments. They stand apart because a supervisor must not load Arrow.
+
+APPEND = LeaderMethod[tuple[str, list[tuple[Fence, msgspec.Raw]]], Decided]("append")
+"""The caller's incarnation, and `Segment`s, which the leader has no need to decode."""
+ENTRIES = LeaderMethod[tuple[int, str], list[Segment | None]]("entries")
+"""Some of the log from this number, as far as it is in the map. A follower of this leader answers too."""

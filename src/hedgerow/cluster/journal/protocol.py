@@ -7,10 +7,9 @@ import msgspec
 
 from hedgerow.api.timeouts import ELECTION_SECONDS
 from hedgerow.cluster.calls.methods import Answer, Method, Request
-from hedgerow.cluster.journal.beat import Pace
-from hedgerow.cluster.journal.consensus.chain import Position
+from hedgerow.cluster.journal.consensus.chain import SALVAGE_LEAP, Position
 from hedgerow.cluster.journal.consensus.election import Order
-from hedgerow.cluster.journal.consensus.lineage import SALVAGE_LEAP
+from hedgerow.cluster.journal.rounds import Pace
 from hedgerow.cluster.map.record import Map
 from hedgerow.cluster.settings.config import Node
 from hedgerow.storage.refs import Entry, Life

@@ -11,23 +11,18 @@ from typing import NoReturn, ParamSpec
 from hedgerow.api.timeouts import HEARTBEAT_SECONDS
 from hedgerow.cluster.calls.connectivity import ALIVE
 from hedgerow.cluster.calls.peers import Peers
-from hedgerow.cluster.journal import rereading, wire
-from hedgerow.cluster.journal.addresses import Addresses
-from hedgerow.cluster.journal.beat import Beat
+from hedgerow.cluster.journal import disk, messaging
 from hedgerow.cluster.journal.consensus.election import Order
 from hedgerow.cluster.journal.consensus.leadership import Leadership
 from hedgerow.cluster.journal.consensus.member import Member
 from hedgerow.cluster.journal.consensus.messages import AWAY, Append, Letter, Message, Snapshot
 from hedgerow.cluster.journal.consensus.replica import UNFIT_TICKS
-from hedgerow.cluster.journal.departures import has_ended
-from hedgerow.cluster.journal.disk import Disk
-from hedgerow.cluster.journal.high_water import HighWater
-from hedgerow.cluster.journal.hindsight import Hindsight
-from hedgerow.cluster.journal.holds import Holds
-from hedgerow.cluster.journal.membership import Membership
+from hedgerow.cluster.journal.disk import Disk, HighWater
+from hedgerow.cluster.journal.membership import Membership, StaleDiskCheck
+from hedgerow.cluster.journal.messaging import Addresses, Transfers, has_ended
 from hedgerow.cluster.journal.protocol import LETTER, STATUS, State, Status, folder_of
-from hedgerow.cluster.journal.starvation import LEAST_SHARE, calm_seconds, should_resign
-from hedgerow.cluster.journal.transfers import Transfers
+from hedgerow.cluster.journal.rounds import Beat
+from hedgerow.cluster.journal.stalls import LEAST_SHARE, Holds, calm_seconds, should_resign
 from hedgerow.cluster.journal.witness_file import WitnessFile
 from hedgerow.cluster.settings.config import Cluster, Node, Role, majority
 from hedgerow.format import records
@@ -67,7 +62,7 @@ class Runner:
         self._bucket = cluster.bucket()
         self._addresses = Addresses(peers)
         self._peers = peers
-        self._files, saved, self._is_unreadable = rereading.load(folder_of(me))
+        self._files, saved, self._is_unreadable = disk.load(folder_of(me))
         self._witness = WitnessFile()
         self._life = Life(
             secrets.randbits(62) + 1, saved.standing.is_sound and saved.chain.tail[:2] == (0, 0)
@@ -75,7 +70,7 @@ class Runner:
         self.member = Member(me.id, peers.live.map.voters, self._life.id, saved, self._witness.read())
         high_water = HighWater(me.data, saved.chain.tail)
         self.member.replica.high_water = high_water.read(saved.standing.store)
-        self._hindsight = Hindsight(cluster, self.member, peers.live)
+        self._stale_disk_check = StaleDiskCheck(cluster, self.member, peers.live)
         self.membership = Membership(self.member, peers.live)
         if self._files.damage:
             logger.warning("this journal counts for nothing until it has caught up: %s", self._files.damage)
@@ -100,8 +95,8 @@ class Runner:
 
     async def run(self) -> None:
         """Raises if a write fails, or if files that could not be read can be now."""
-        reread = [rereading.watch(folder_of(self._me), self._files)] if self._is_unreadable else []
-        jobs = self._tick_forever(), self._watch_starvation(), self._hindsight.keep_note(), *reread
+        reread = [disk.watch(folder_of(self._me), self._files)] if self._is_unreadable else []
+        jobs = self._tick_forever(), self._watch_starvation(), self._stale_disk_check.keep_note(), *reread
         await asyncio.gather(self._disk.failure, *jobs)
 
     def wake(self) -> None:
@@ -111,7 +106,7 @@ class Runner:
             self._loop.call_soon(self._turn)
 
     def on_letter(self, body: bytes) -> None:
-        sender, message = wire.decode(body)
+        sender, message = messaging.decode(body)
         is_intact = not isinstance(message, Append) or all(batch.is_intact() for batch in message.batches)
         if is_intact and self._addresses.meet(sender):
             self._receive(sender.id, message)
@@ -153,17 +148,17 @@ class Runner:
             return "leading"
         if replica.election or not replica.leader:
             return "waiting"
-        return "following" if replica.is_voter and not replica.reign else "catching up"
+        return "following" if replica.is_voter and not replica.leader_term else "catching up"
 
     def _waiting_for(self) -> str | None:
         election = self.member.replica.election
         if not election or self._state() != "waiting":
             return None
-        if rivals := ", ".join(sorted(self.member.replica.kinship.rivals)):
+        if rivals := ", ".join(sorted(self.member.replica.ancestry.rivals)):
             return (
                 f"an operator, since its journal and that of {rivals} each have commits that the other lacks"
             )
-        return (election.could_win() and self._hindsight.waiting_for()) or election.waiting_for()
+        return (election.could_win() and self._stale_disk_check.waiting_for()) or election.waiting_for()
 
     @_fatal
     def _suspect(self, node: Node, role: Role) -> None:
@@ -216,7 +211,7 @@ class Runner:
             return
         if not isinstance(message, Snapshot):
             if message is not self._encoded[0]:
-                self._encoded = message, wire.encode(self._addresses.mine, message)
+                self._encoded = message, messaging.encode(self._addresses.mine, message)
             self._peers.tell(node, "journal", LETTER, self._encoded[1])
         elif node not in self.transfers.receivers:
             assert message.position == self.member.applied
@@ -237,7 +232,7 @@ class Runner:
                 if leader and leader != self._me and self._peers.is_suspect(leader, "journal"):
                     replica.lose_leader()
                 replica.handicap = self._handicap()
-                self._hindsight.tick()
+                self._stale_disk_check.tick()
                 self.membership.tick()
                 self.member.tick()
                 self._turn()

@@ -7,13 +7,13 @@ from typing import TypeAlias
 import msgspec
 
 from hedgerow.cluster.calls.serving import Prompt, Reply
-from hedgerow.cluster.journal.log_calls import APPEND, ENTRIES
+from hedgerow.cluster.journal.homes import APPEND, ENTRIES
 from hedgerow.cluster.journal.protocol import NOT_LEADING
 from hedgerow.cluster.journal.runner import Runner
 from hedgerow.cluster.journal.service import list_answerer
-from hedgerow.cluster.journal.vigil import punctual
+from hedgerow.cluster.journal.suspend_detector import punctual
 from hedgerow.engine.data.segment_log import BLOCK, PART_BYTES, Fence
-from hedgerow.engine.incarnation import Incarnation, Replaced
+from hedgerow.engine.identity import Incarnation, Replaced
 from hedgerow.format import records
 from hedgerow.format.records import decode, encode, log_key
 

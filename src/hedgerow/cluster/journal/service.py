@@ -10,7 +10,7 @@ from msgspec import Raw, msgpack
 
 from hedgerow.cluster.calls.connectivity import ALIVE
 from hedgerow.cluster.calls.serving import Handler, Hint, Prompt, Reply
-from hedgerow.cluster.journal import protocol, vigil
+from hedgerow.cluster.journal import protocol, suspend_detector
 from hedgerow.cluster.journal.consensus.election import Order
 from hedgerow.cluster.journal.consensus.key_map import PAGE_ROWS, KeyMap, View
 from hedgerow.cluster.journal.consensus.member import FAILED
@@ -20,7 +20,7 @@ from hedgerow.cluster.settings.config import Node
 from hedgerow.errors import Unavailable
 from hedgerow.format import records
 from hedgerow.storage.objects import NAME_LENGTH, Bytes
-from hedgerow.storage.refs import REIGN, Guard
+from hedgerow.storage.refs import LEADER_TERM, Guard
 from hedgerow.util.tasks import spawn
 
 _LOST = "the leader of the refs has lost its majority"
@@ -49,14 +49,14 @@ class Service:
             **protocol.STATUS.served_by(self._status),
             **protocol.ALLOW.served_by(self._allow),
             **self._runner.transfers.handlers(),
-            **vigil.clock_handlers(),
+            **suspend_detector.clock_handlers(),
         }
 
     def hints(self) -> Mapping[str, Hint]:
         return {protocol.LETTER: self._runner.on_letter}
 
     def prompts(self) -> Mapping[str, Prompt]:
-        return {protocol.HEARS: self._hears} | vigil.punctual(
+        return {protocol.HEARS: self._hears} | suspend_detector.punctual(
             {
                 GET.name: self._get,
                 SCAN.name: self._scan,
@@ -76,7 +76,7 @@ class Service:
 
     def _get(self, body: bytes, reply: Reply) -> None:
         keys = GET.request_in(body)
-        if REIGN in keys and self._member.is_serving:
+        if LEADER_TERM in keys and self._member.is_serving:
             reply(_encode(self._member.peek(list(map(self._expand, keys)))))
         else:
             self._read(lambda table: list(map(table.get, keys)), reply)

@@ -4,7 +4,7 @@ import os
 
 from msgspec import msgpack
 
-from hedgerow.cluster.journal.consensus.frames import frame, unframe
+from hedgerow.cluster.journal.consensus.files import frame, unframe
 from hedgerow.cluster.journal.consensus.witness import Witness
 from hedgerow.util.memory_files import memory_file
 

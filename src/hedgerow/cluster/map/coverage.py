@@ -5,7 +5,7 @@ from collections.abc import Collection, Mapping
 from typing import Literal, NamedTuple
 
 from hedgerow.cluster.map.record import Map
-from hedgerow.storage.coding.keys import Held
+from hedgerow.storage.coding.fragments import Held
 
 
 class Report(NamedTuple):
@@ -50,9 +50,9 @@ def coverage(map: Map, epoch: int, reports: Mapping[str, Report]) -> Coverage:
         return Coverage("covered" if is_covered else "readable", spare)
     whole = {id for id in sound if reports[id].whole_at == map.version}
     denying = {id for id in whole if not (sound[id] or reports[id].has_trace)}
-    # No witness is needed for what the collector deleted, or for epoch 0, which has no objects.
+    # No machine's word is needed for what the collector deleted, or for epoch 0, which has no objects.
     is_known = not epoch or any(reports[id].is_deleted for id in denying)
-    is_known = is_known or all(it.id in whole for it in map.witnesses())
+    is_known = is_known or all(it.id in whole for it in map.possible_holders())
     # Whatever its k, an acknowledged object is in more than f zones of some layout.
     if is_known and all(
         len({zones[id] for id in it.machines if id not in denying}) <= it.f for it in map.layouts_of(epoch)

@@ -5,7 +5,7 @@ from collections.abc import Callable, Coroutine
 from contextlib import suppress
 from typing import Any, NoReturn, Protocol, TypeVar
 
-from hedgerow.cluster.map.entries import by_id
+from hedgerow.cluster.map.cluster_file import by_id
 from hedgerow.cluster.map.record import Machine, Map
 from hedgerow.cluster.settings.config import Cluster, Node, ports_from
 from hedgerow.errors import Unavailable

@@ -1,8 +1,4 @@
-"""The map as it is stored: these structs in MessagePack, by field name.
-
-A *zone* is what fails together, and may be one machine. Each slot of object names has a *row*, with one machine of
-each zone, and the machine at position n is to hold fragment n.
-"""
+"""The map as it is stored, and what it promises in words."""
 
 import struct
 from collections.abc import Iterable
@@ -17,6 +13,13 @@ from hedgerow.errors import Unavailable
 if TYPE_CHECKING:
     import numpy as np
     from numpy.typing import NDArray
+
+
+# ------------------------------------------------------------------------------------------------------------
+# The map as it is stored: these structs in MessagePack, by field name.
+#
+# A *zone* is what fails together, and may be one machine. Each slot of object names has a *row*, with one machine of
+# each zone, and the machine at position n is to hold fragment n.
 
 SLOTS = 4096
 LEAST_OWNERS = 3
@@ -231,7 +234,7 @@ class Map(msgspec.Struct, frozen=True, forbid_unknown_fields=True):
             it.id: it.zone for it in self.machines if it.storage and it.state not in ("joining", "retired")
         }
 
-    def witnesses(self) -> list[Machine]:
+    def possible_holders(self) -> list[Machine]:
         """The machines that may have last copies. No object counts as absent until each of them has said so."""
         return [it for it in self.machines if it.may_have_last_copies]
 
@@ -265,3 +268,28 @@ class Map(msgspec.Struct, frozen=True, forbid_unknown_fields=True):
     def decode(cls, data: bytes) -> Self:
         require_version(msgspec.msgpack.decode(data, type=_Versioned).finalized)
         return msgspec.msgpack.decode(data, type=cls)
+
+
+# ------------------------------------------------------------------------------------------------------------
+# What a map promises, in words.
+
+
+def survives(map: Map, has_bucket: bool = False) -> str:
+    """The failures that lose nothing once any move has ended, and what that takes."""
+    staying = [it for it in map.machines if it.state in ("active", "dead")]
+    zones, f = len({it.zone for it in staying if it.storage}), map.layout.f
+    if not f:
+        return "It survives restarts, but not the loss of a disk."
+    cost = "" if has_bucket else _cost(map.layout)
+    if zones == len(staying):
+        return f"It survives the loss of any {f} of its {zones} storage nodes.{cost}"
+    said = f"It survives the loss of any {f} of its {zones} zones, with all their nodes.{cost}"
+    if f + 1 < len(staying) / 2:
+        said += f" A minority is not covered: {f + 1} of its {len(staying)} nodes can be too many."
+    return said
+
+
+def _cost(layout: Layout) -> str:
+    if layout.k == 1:
+        return f" It keeps {len(layout.owners(0, 1))} copies of the data."
+    return f" Audio takes {(layout.k + layout.f) / layout.k:.2g} times its size."

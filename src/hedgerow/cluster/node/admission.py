@@ -7,13 +7,13 @@ from pathlib import Path
 
 from msgspec.structs import replace
 
-from hedgerow.cluster.map.entries import by_id
+from hedgerow.cluster.map.cluster_file import by_id
 from hedgerow.cluster.map.record import Machine, Map
 from hedgerow.cluster.node.folder import marked_id
 from hedgerow.cluster.node.map_copies import saved_map
 from hedgerow.cluster.node.protocol import Supervisors
 from hedgerow.cluster.settings.config import Cluster, Node
-from hedgerow.cluster.settings.ports import require_own_host
+from hedgerow.cluster.settings.setup import require_own_host
 from hedgerow.errors import InvalidInput
 
 _ATTEMPTS = 3

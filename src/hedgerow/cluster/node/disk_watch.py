@@ -26,8 +26,7 @@ from hedgerow.api.timeouts import HUNG_PROBE_SECONDS
 from hedgerow.cluster.map.live import LiveMap
 from hedgerow.cluster.map.record import Map
 from hedgerow.cluster.node.protocol import RESTART, Supervisors
-from hedgerow.cluster.settings.config import majority
-from hedgerow.cluster.settings.passing import anchor_environment
+from hedgerow.cluster.settings.config import anchor_environment, majority
 from hedgerow.storage.mounts import is_local
 from hedgerow.storage.syncing import DELETED, GONE, is_at
 

@@ -15,7 +15,7 @@ from xxhash import xxh3_64_digest
 
 from hedgerow.cluster.calls.peers import Peers
 from hedgerow.cluster.journal import JournalRefs
-from hedgerow.cluster.map.first import first_map
+from hedgerow.cluster.map.cluster_file import first_map
 from hedgerow.cluster.map.live import LiveMap, MemorySource
 from hedgerow.cluster.map.record import Map, WrongVersion, require_version
 from hedgerow.cluster.map.stored import StoredMap

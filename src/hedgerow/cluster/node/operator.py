@@ -68,9 +68,9 @@ def _is_new(status: Status) -> bool:
     return not status.joined and (status.founding is None or status.founding.is_new)
 
 
-def _founded_before(witness: str) -> InvalidInput:
+def _founded_before(evidence: str) -> InvalidInput:
     return InvalidInput(
-        f"this cluster has been founded before, as shown by {witness}. If its disks are lost for good, "
+        f"this cluster has been founded before, as shown by {evidence}. If its disks are lost for good, "
         "make a new cluster with `hedgerow cluster init`, and restore a backup to it"
     )
 

@@ -11,7 +11,7 @@ import msgspec
 
 from hedgerow.api.hosts import NODE_PROTOCOL
 from hedgerow.api.release import FIRST_VERSION
-from hedgerow.cluster.calls.dialling import Resolver
+from hedgerow.cluster.calls.transports import Resolver
 from hedgerow.cluster.map.record import Map
 from hedgerow.cluster.settings.config import Node
 from hedgerow.errors import Unavailable

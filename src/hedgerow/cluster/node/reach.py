@@ -12,15 +12,15 @@ from typing import TYPE_CHECKING, TypeAlias, cast
 
 import msgspec
 
-from hedgerow.cluster.calls.dialling import dial
 from hedgerow.cluster.calls.methods import Method
 from hedgerow.cluster.calls.peers import Peers
 from hedgerow.cluster.calls.serving import ECHO, Handler
+from hedgerow.cluster.calls.transports import dial
 from hedgerow.cluster.settings.config import Cluster, Node, Role
 from hedgerow.errors import Unavailable
 from hedgerow.storage.hedging import first_answer
 from hedgerow.storage.objects import Objects
-from hedgerow.storage.silence import probe
+from hedgerow.storage.reachability import probe
 
 if TYPE_CHECKING:
     from hedgerow.storage.s3 import S3Objects

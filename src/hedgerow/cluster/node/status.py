@@ -10,12 +10,10 @@ import msgspec
 from hedgerow.cluster import journal
 from hedgerow.cluster.calls.link import Disconnected
 from hedgerow.cluster.calls.peers import Peers
-from hedgerow.cluster.indexing.health import REACHED
-from hedgerow.cluster.indexing.protocol import POSITION
+from hedgerow.cluster.indexing.protocol import POSITION, REACHED
 from hedgerow.cluster.journal.homes import QUEUES
 from hedgerow.cluster.map import changes
-from hedgerow.cluster.map.promise import survives
-from hedgerow.cluster.map.record import Loss, Map, State
+from hedgerow.cluster.map.record import Loss, Map, State, survives
 from hedgerow.cluster.map.safety import Condition, objection, spare_takers, spare_voters
 from hedgerow.cluster.node.protocol import RESTART, Supervisors
 from hedgerow.cluster.node.reach import REACH, Ports
@@ -23,7 +21,7 @@ from hedgerow.cluster.replicas.messages import (
     STATUS,
     NodeStatus,
 )
-from hedgerow.cluster.replicas.repair.rooms import room_in
+from hedgerow.cluster.replicas.repair.placing import room_in
 from hedgerow.cluster.settings.config import Cluster, Node, Role
 from hedgerow.cluster.settings.secrets import Secrets
 from hedgerow.errors import Unavailable
@@ -399,7 +397,7 @@ def spare_failures(map: Map, reports: Mapping[str, NodeReport]) -> int:
             is_lost = all(reports[id].is_failed() or cannot_answer(reports[id]) for id in share.holders)
             spare = min(spare, -1 if is_lost else 0)
     is_in_doubt = _is_harmed(list(reports.values())) or any(it.same_file is False for it in reports.values())
-    is_in_doubt |= any(reports[it.id].up for it in map.witnesses())
+    is_in_doubt |= any(reports[it.id].up for it in map.possible_holders())
     return min(spare, 0) if is_in_doubt else spare
 
 

@@ -32,8 +32,7 @@ from hedgerow.cluster.node.migration import last_file
 from hedgerow.cluster.node.protocol import Status, Supervisors, Waiver
 from hedgerow.cluster.node.shared_memory import front_environments, look_environment
 from hedgerow.cluster.node.usage import measure
-from hedgerow.cluster.settings.config import Cluster, Node, load, within_memory
-from hedgerow.cluster.settings.passing import cluster_environment
+from hedgerow.cluster.settings.config import Cluster, Node, cluster_environment, load, within_memory
 from hedgerow.cluster.settings.secrets import Secrets
 from hedgerow.errors import InvalidInput, Unavailable
 from hedgerow.storage.coding import isal

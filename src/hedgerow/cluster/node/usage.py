@@ -8,7 +8,7 @@ from pathlib import Path
 
 import psutil
 
-from hedgerow.cluster.calls.traffic import traffic_of
+from hedgerow.cluster.calls.frames import traffic_of
 from hedgerow.cluster.node.children import TEMPLATE
 from hedgerow.cluster.node.protocol import Usage
 from hedgerow.storage.mounts import disk_usage

@@ -14,7 +14,7 @@ from hedgerow.cluster.replicas.disk import Disk
 from hedgerow.cluster.replicas.messages import READ
 from hedgerow.cluster.replicas.search import Search
 from hedgerow.errors import Unavailable
-from hedgerow.storage.coding.keys import Given, Read
+from hedgerow.storage.coding.fragments import Given, Read
 from hedgerow.storage.hedging import Hedging
 from hedgerow.storage.object_logs.objects import BYTES_A_READ
 from hedgerow.util.tasks import offload, spawn

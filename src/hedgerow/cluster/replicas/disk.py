@@ -31,9 +31,7 @@ from typing import Literal
 import msgspec
 
 from hedgerow.api.timeouts import PATIENCE_SECONDS
-from hedgerow.cluster.replicas.catalog_file import reading
-from hedgerow.cluster.replicas.deletions import Deletions
-from hedgerow.cluster.replicas.losses import Losses
+from hedgerow.cluster.replicas.catalog_file import Seen, reading
 from hedgerow.cluster.replicas.messages import Progress
 from hedgerow.cluster.replicas.names import (
     Entries,
@@ -44,13 +42,14 @@ from hedgerow.cluster.replicas.names import (
     unpack,
     without,
 )
-from hedgerow.cluster.replicas.seen import Seen
+from hedgerow.cluster.replicas.notes import Deletions, Losses
 from hedgerow.cluster.settings.config import Node
 from hedgerow.cluster.settings.secrets import write_private
 from hedgerow.errors import Unavailable
 from hedgerow.format import marks
-from hedgerow.storage import byte_locks, own_files
-from hedgerow.storage.coding.keys import KEY, name_of
+from hedgerow.storage import own_files
+from hedgerow.storage.coding.fragments import KEY, name_of
+from hedgerow.storage.locks import Range, held_lock, try_lock
 from hedgerow.storage.mounts import disk_usage
 from hedgerow.storage.object_logs import HeldObjects
 from hedgerow.storage.objects import EPOCH, Absent, Damaged, epoch_of
@@ -198,7 +197,7 @@ class Disk:
         epochs = set(map(epoch_of, objects))
         with self._storing.open("a+b") as locks:
             for epoch in epochs:
-                byte_locks.try_lock(locks.fileno(), byte_locks.Range(epoch), shared=True)
+                try_lock(locks.fileno(), Range(epoch), shared=True)
             deleted = await asyncio.to_thread(lambda: set[str]().union(*map(self.deleted, epochs)))
             deleted.difference_update(undeletes)
             kept = {key: data for key, data in objects.items() if name_of(key) not in deleted}
@@ -269,9 +268,7 @@ class Disk:
         deadline = time.monotonic() + STORING_SECONDS
         with self._storing.open("rb") as locks:
             for epoch in epochs:
-                while (
-                    byte_locks.held(locks.fileno(), byte_locks.Range(epoch)) and time.monotonic() < deadline
-                ):
+                while held_lock(locks.fileno(), Range(epoch)) and time.monotonic() < deadline:
                     await asyncio.sleep(0.01)
 
     async def _try_to_note(self, names: Sequence[str]) -> bool:

@@ -17,16 +17,15 @@ from hedgerow.cluster.replicas.messages import PUT, READ, Deletion, Listed, N, N
 from hedgerow.cluster.replicas.placement import slot_of
 from hedgerow.cluster.replicas.repair.fetching import is_full
 from hedgerow.cluster.replicas.repair.handlers import are_users_busy, repair_handlers
-from hedgerow.cluster.replicas.repair.rooms import disk_of, rooms_of
+from hedgerow.cluster.replicas.repair.placing import disk_of, rooms_of
 from hedgerow.errors import Unavailable
-from hedgerow.storage.coding.fragments import is_sound
-from hedgerow.storage.coding.keys import KEY
-from hedgerow.storage.cold import putting_cold
+from hedgerow.storage.coding.fragments import KEY, is_sound
 from hedgerow.storage.copies import Verdict
 from hedgerow.storage.mounts import disk_usage
 from hedgerow.storage.object_logs.held import Audited
 from hedgerow.storage.objects import NAME, Bytes
 from hedgerow.storage.reserve import using_reserve
+from hedgerow.storage.urgency import putting_cold
 from hedgerow.util.tasks import offload
 
 

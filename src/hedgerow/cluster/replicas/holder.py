@@ -7,8 +7,8 @@ from typing import NamedTuple
 from hedgerow.cluster.map.live import LiveMap
 from hedgerow.cluster.replicas.disk import Disk
 from hedgerow.cluster.replicas.messages import Found, Reports, Taken
-from hedgerow.cluster.replicas.turns import Turns
-from hedgerow.storage.coding.keys import held_of, name_of
+from hedgerow.cluster.replicas.stragglers import SoftSemaphore
+from hedgerow.storage.coding.fragments import held_of, name_of
 from hedgerow.storage.objects import Bytes, epoch_of
 from hedgerow.util.tasks import spawn
 
@@ -28,7 +28,7 @@ class Holder:
         self._disk = disk
         self._live = live
         self._waiting: dict[bool, list[_Question]] = {}
-        self._turns = {verifies: Turns(1, _LOOK_SECONDS) for verifies in (False, True)}
+        self._turns = {verifies: SoftSemaphore(1, _LOOK_SECONDS) for verifies in (False, True)}
 
     async def take(
         self, since: int, kept: Mapping[str, Bytes], *, is_again: bool, spare_seconds: float = 0

@@ -15,13 +15,12 @@ from hedgerow.cluster.map.coverage import Report
 from hedgerow.cluster.map.record import Loss
 from hedgerow.cluster.settings.config import Node
 from hedgerow.errors import Unavailable
-from hedgerow.storage.coding.keys import Given, Held, Read
-from hedgerow.storage.cold import is_cold
-from hedgerow.storage.copies import Verdict
+from hedgerow.storage.coding.fragments import Given, Held, Read
+from hedgerow.storage.copies import Verdict, is_again
 from hedgerow.storage.object_logs.held import AuditCursor, Audited
 from hedgerow.storage.objects import Bytes
 from hedgerow.storage.reserve import reserve_is_open
-from hedgerow.storage.securing import is_again
+from hedgerow.storage.urgency import is_cold
 
 N = TypeVar("N", int, str)
 _LENGTH_BYTES = 4
@@ -249,3 +248,18 @@ READ_SMALL = Method[list[str], dict[str, bytes]]("blobs", "read_small")
 AUDIT = Method[Audit, Audited]("blobs", "audit")
 LOSSES = Method[None, list[str]]("blobs", "losses")
 JUDGE_LOSSES = Method[dict[str, Verdict], None]("blobs", "judge_losses")
+
+
+# ------------------------------------------------------------------------------------------------------------
+# What an operator asks about the copies.
+
+
+async def storage_status(peers: Peers) -> dict[str, NodeStatus | None]:
+    """By id, the status of each storage node, or None if it cannot be reached."""
+    nodes = [peers.live.node(id) for id in peers.live.map.zones()]
+    replies = await STATUS.each(peers, nodes, None)
+    return {node.id: replies.get(node.id) for node in nodes}
+
+
+async def whole_nodes(peers: Peers) -> dict[str, NodeStatus]:
+    return {id: it for id, it in (await storage_status(peers)).items() if it and it.whole}

@@ -6,8 +6,7 @@ from typing import TypeAlias
 import numpy as np
 from numpy.typing import NDArray
 
-from hedgerow.storage.coding.fragments import HEADER_BYTES
-from hedgerow.storage.coding.keys import WHOLE
+from hedgerow.storage.coding.fragments import HEADER_BYTES, WHOLE
 from hedgerow.storage.coding.pieces import BYTES_A_PIECE
 from hedgerow.storage.objects import NAME_LENGTH
 

@@ -1,10 +1,10 @@
 """Reads objects from where the map suggests. If that fails it asks every machine, and may prove that they are gone."""
 
 import asyncio
-from collections import Counter
+from collections import Counter, defaultdict
 from collections.abc import Callable, Iterator, Sequence
 from contextlib import suppress
-from functools import partial
+from functools import cache, partial
 from itertools import chain
 from typing import Any, TypeAlias
 
@@ -14,18 +14,26 @@ from hedgerow.cluster.map.record import Layout
 from hedgerow.cluster.replicas.asking import Asker
 from hedgerow.cluster.replicas.disk import Disk
 from hedgerow.cluster.replicas.inquiry import Finding, Inquiry
-from hedgerow.cluster.replicas.messages import FETCH, REPORT, SKIM
+from hedgerow.cluster.replicas.messages import FETCH, READ_SMALL, REPORT, SKIM
 from hedgerow.cluster.replicas.placement import slot_of, usual_k
 from hedgerow.cluster.replicas.search import Lead, Search
-from hedgerow.cluster.replicas.stragglers import Patience, Stragglers, suspects
-from hedgerow.cluster.replicas.turns import Turns
+from hedgerow.cluster.replicas.stragglers import Patience, SoftSemaphore, Stragglers, suspects
 from hedgerow.errors import Unavailable
 from hedgerow.storage.coding import fragments
-from hedgerow.storage.coding.keys import WHOLE, key_of
-from hedgerow.storage.coding.piecing import can_outvote, piecings
+from hedgerow.storage.coding.fragments import WHOLE, can_outvote, key_of, piecings
 from hedgerow.storage.gathering import Wanted
-from hedgerow.storage.objects import Absent, Bytes, Damaged, Lost, Span, epoch_of, is_intact, passes
-from hedgerow.util.tasks import Cache, abandon, spawn
+from hedgerow.storage.objects import (
+    Absent,
+    Bytes,
+    Damaged,
+    Lost,
+    Span,
+    digest_of,
+    epoch_of,
+    is_intact,
+    passes,
+)
+from hedgerow.util.tasks import Cache, abandon, map_limited, pace, spawn
 
 READS_AT_ONCE = 4096
 CACHED_READS_A_TURN = 32
@@ -47,7 +55,7 @@ class Reader:
         self._inquiry = Inquiry(peers.live, Stragglers(peers))
         self._known = Cache[tuple[int, int, Lead | None]](OBJECTS_KNOWN)
         """The size and k of objects that were guessed wrongly, and their holders if those had to be asked for."""
-        self._late_turns = Turns(LATE_INQUIRIES_AT_ONCE, HUNG_READ_SECONDS)
+        self._late_turns = SoftSemaphore(LATE_INQUIRIES_AT_ONCE, HUNG_READ_SECONDS)
         self._reports: set[tuple[str, str]] = set()
 
     async def get(self, name: str, span: Span | None) -> Bytes:
@@ -249,3 +257,61 @@ def _lead(layout: Layout, name: str, nearness: _Nearness, k: int) -> Lead:
         return Lead(k, {number: [id] for number, id in enumerate(row)})
     owners = sorted(layout.owners(slot, k), key=nearness)
     return Lead(k, {WHOLE.number: owners + row[len(owners) :]})
+
+
+# ------------------------------------------------------------------------------------------------------------
+# Reading thousands of small objects for upkeep, each from one holder. A `Reader` has every other way to an object.
+
+_NAMES_A_CALL = 4096
+_HASHES_A_STEP = 512
+_PATIENCE_SECONDS = 3
+_AVOIDED_SECONDS = 10 * _PATIENCE_SECONDS
+"""So a disk that hangs takes at most a tenth of the reader's time."""
+
+
+class SmallReader:
+    def __init__(self, disk: Disk, peers: Peers) -> None:
+        self._disk = disk
+        self._peers = peers
+        self._owners = peers.live.derived(lambda map: cache(lambda slot: tuple(map.layout.owners(slot, 1))))
+
+    async def get(self, names: Sequence[str]) -> dict[str, bytes]:
+        live, found = self._peers.live, dict[str, bytes]()
+        owners_of, me = self._owners(), live.me
+
+        @cache
+        def holder(owners: tuple[str, ...]) -> str:
+            nearest_first = sorted(
+                map(live.node, owners), key=lambda it: (it.id != me.id, it.zone != me.zone)
+            )
+            return self._peers.healthy_first(nearest_first, "blobs")[0].id
+
+        async def read(call: tuple[str, list[str]]) -> None:
+            for at, (name, data) in enumerate((await self._ask(*call)).items()):
+                if not at % _HASHES_A_STEP:
+                    await pace.give_way()
+                if name.endswith(digest_of(data).hex()):
+                    found[name] = data
+
+        asked = defaultdict[str, list[str]](list)
+        for name in names:
+            asked[holder(owners_of(slot_of(name)))].append(name)
+        await map_limited(
+            read,
+            [
+                (id, own[at : at + _NAMES_A_CALL])
+                for id, own in asked.items()
+                for at in range(0, len(own), _NAMES_A_CALL)
+            ],
+        )
+        return found
+
+    async def _ask(self, id: str, names: list[str]) -> dict[str, bytes]:
+        live = self._peers.live
+        with suppress(Unavailable, TimeoutError):
+            async with asyncio.timeout(_PATIENCE_SECONDS):
+                if id == live.me.id:
+                    return await self._disk.objects.read_small(names)
+                return await READ_SMALL.call(self._peers, live.node(id), names)
+        self._peers.avoid(live.node(id), "blobs", _AVOIDED_SECONDS)
+        return {}

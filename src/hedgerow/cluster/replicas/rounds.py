@@ -13,21 +13,18 @@ from functools import partial
 from time import monotonic
 from typing import Any, Protocol
 
+from hedgerow.cluster.calls.frames import waits
 from hedgerow.cluster.calls.peers import BULK_BYTES, Peers
-from hedgerow.cluster.calls.traffic import waits
 from hedgerow.cluster.replicas.holder import Holder
-from hedgerow.cluster.replicas.load import Load
 from hedgerow.cluster.replicas.messages import PUT, Taken
-from hedgerow.cluster.replicas.placement import Placement
+from hedgerow.cluster.replicas.placement import Load, Placement
 from hedgerow.cluster.settings.config import Node
 from hedgerow.errors import Unavailable
-from hedgerow.storage.cold import is_cold
+from hedgerow.storage.copies import is_again
 from hedgerow.storage.objects import Bytes
 from hedgerow.storage.reserve import reserve_is_open
-from hedgerow.storage.securing import is_again
-from hedgerow.storage.urgency import is_background
-from hedgerow.util.pace import pace
-from hedgerow.util.tasks import drop_frames, spawn
+from hedgerow.storage.urgency import is_background, is_cold
+from hedgerow.util.tasks import drop_frames, pace, spawn
 
 CROWD_SHARE, WIDE_CROWD_SHARE = 1 / 3, 1 / 2
 WIDE_MACHINES = 20

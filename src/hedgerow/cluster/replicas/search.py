@@ -7,7 +7,7 @@ A healthy read asks for each stretch from the piece that has it. Failing that, i
 from collections.abc import Callable, Container, Iterator
 from typing import NamedTuple, TypeAlias
 
-from hedgerow.storage.coding.keys import WHOLE, Given, Held, Read, held_of, key_of
+from hedgerow.storage.coding.fragments import WHOLE, Given, Held, Read, held_of, key_of
 from hedgerow.storage.coding.pieces import Cut
 from hedgerow.storage.objects import Bytes, Span, matches
 

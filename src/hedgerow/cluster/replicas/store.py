@@ -9,9 +9,8 @@ from typing import TypeVar
 
 from hedgerow.cluster.calls.methods import Method
 from hedgerow.cluster.calls.peers import Peers
-from hedgerow.cluster.replicas.auditing import Auditor
 from hedgerow.cluster.replicas.disk import Disk
-from hedgerow.cluster.replicas.inquiry import Inquiry, copies_of
+from hedgerow.cluster.replicas.inquiry import Auditor, Inquiry, copies_of
 from hedgerow.cluster.replicas.messages import (
     DELETE,
     DELETE_MARKS,
@@ -29,8 +28,7 @@ from hedgerow.cluster.replicas.messages import (
     N,
 )
 from hedgerow.cluster.replicas.placement import Placement, slot_of
-from hedgerow.cluster.replicas.reading import Reader
-from hedgerow.cluster.replicas.small_reads import SmallReader
+from hedgerow.cluster.replicas.reading import Reader, SmallReader
 from hedgerow.cluster.replicas.stragglers import Stragglers, suspects
 from hedgerow.cluster.replicas.writing import Writer
 from hedgerow.cluster.settings.config import Cluster, Node
@@ -213,7 +211,7 @@ class ReplicatedObjects(Local, Choosing, Gathering):
         with suppress(Unavailable):  # A put may be on newcomers alone.
             is_fresh = bool(await self._peers.live.fresh())
         placement, replies = await self._ask_all(method, request, attrgetter("since"))
-        if not is_fresh or any(it.id not in replies for it in placement.map.witnesses()):
+        if not is_fresh or any(it.id not in replies for it in placement.map.possible_holders()):
             return Partial(_union(placement, replies))
         if len(placement.map.layouts) == 1:
             return _union(placement, replies)

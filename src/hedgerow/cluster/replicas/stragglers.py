@@ -1,8 +1,9 @@
-"""Calls to many nodes that do not wait long for a few. A node whose disk hangs on reads still answers pings."""
+"""Keeping a few hung calls or reads from holding up the rest."""
 
 import asyncio
 import math
-from collections.abc import Awaitable, Callable, Mapping, Sequence
+from collections.abc import AsyncIterator, Awaitable, Callable, Mapping, Sequence
+from contextlib import asynccontextmanager
 from typing import TypeVar
 
 from hedgerow.api.timeouts import PATIENCE_SECONDS
@@ -13,12 +14,16 @@ from hedgerow.cluster.settings.config import Node
 from hedgerow.errors import Unavailable
 from hedgerow.util.tasks import abandon, spawn
 
+R = TypeVar("R")
+T = TypeVar("T")
+
+
+# ------------------------------------------------------------------------------------------------------------
+# Calls to many nodes that do not wait long for a few. A node whose disk hangs on reads still answers pings.
+
 _TIMES_SLOWER = 10
 _AGAIN_SECONDS = 1
 _MISSED_SECONDS = 5
-
-R = TypeVar("R")
-T = TypeVar("T")
 
 
 def suspects(peers: Peers) -> set[str]:
@@ -117,3 +122,32 @@ class Stragglers:
     def _watch(self, node: str, call: asyncio.Task[None]) -> None:
         self._overdue.add(node)
         call.add_done_callback(lambda _: self._overdue.discard(node))
+
+
+# ------------------------------------------------------------------------------------------------------------
+# A limit on work at once that hung work cannot use up.
+
+
+class SoftSemaphore:
+    """A turn ends with its work, or after `seconds`. So however slow the work is, it starts at a bounded rate."""
+
+    def __init__(self, at_once: int, seconds: float) -> None:
+        self._free = asyncio.Semaphore(at_once)
+        self._seconds = seconds
+
+    @asynccontextmanager
+    async def take(self) -> AsyncIterator[None]:
+        is_held: bool = await self._free.acquire()
+
+        def end() -> None:
+            nonlocal is_held
+            if is_held:
+                is_held = False
+                self._free.release()
+
+        timer = asyncio.get_running_loop().call_later(self._seconds, end)
+        try:
+            yield
+        finally:
+            timer.cancel()
+            end()

@@ -18,7 +18,9 @@ from msgspec.structs import force_setattr, replace
 
 from hedgerow.api.hosts import DEFAULT_PORT, is_loopback
 from hedgerow.errors import InvalidInput
-from hedgerow.util import cgroups, memory
+from hedgerow.storage.syncing import anchor
+from hedgerow.util import memory
+from hedgerow.util.memory_files import memory_file
 
 Role: TypeAlias = Literal["front", "blobs", "index", "home", "supervisor", "journal"]
 """What listens on each of a node's ports. They are consecutive, in this order."""
@@ -353,7 +355,7 @@ def copies_in(zones: Sized) -> int:
 
 def available_cores() -> int:
     """The least of this process's affinity, and the quotas of its container."""
-    return min([len(os.sched_getaffinity(0)), *cgroups.core_limits()])
+    return min([len(os.sched_getaffinity(0)), *memory.core_limits()])
 
 
 def within_memory(cluster: Cluster, me: Node) -> Cluster:
@@ -434,3 +436,30 @@ def _check_distinct(nodes: list[Node]) -> None:
     for claim, count in claims.items():
         if count > 1:
             raise InvalidInput(f"{count} nodes have {claim}")
+
+
+# ------------------------------------------------------------------------------------------------------------
+# Gives a node's processes the cluster file as its supervisor read it, whatever has been edited since.
+
+_VARIABLE = "HEDGEROW_CLUSTER"
+_ANCHOR = "HEDGEROW_DATA_FOLDER"
+
+
+def cluster_environment(cluster: Cluster, me: Node) -> dict[str, str]:
+    path = Path(f"/proc/{os.getpid()}/fd/{memory_file('hedgerow-cluster', 0)}")
+    path.write_bytes(msgspec.json.encode((cluster, me)))
+    return {_VARIABLE: str(path)}
+
+
+def anchor_environment(link: str, place: str) -> dict[str, str]:
+    """So that a process can tell if the data folder has been moved, even before its own start."""
+    return {_ANCHOR: f"{link} {place}"}
+
+
+def passed_cluster(cluster_file: str, name: str) -> tuple[Cluster, Node]:
+    """And the node itself. A process with no supervisor reads the file."""
+    if passed := os.environ.get(_ANCHOR):
+        anchor(*passed.split(" ", 1))
+    if path := os.environ.get(_VARIABLE):
+        return msgspec.json.decode(Path(path).read_bytes(), type=tuple[Cluster, Node])
+    return (cluster := load(cluster_file)), cluster.node(name)

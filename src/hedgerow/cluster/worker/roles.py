@@ -15,27 +15,26 @@ from typing import cast
 import numpy.ma  # noqa: F401  (pyarrow would import it in the middle of a request)
 import uvloop
 
+from hedgerow.cluster.calls.frames import count_apart
 from hedgerow.cluster.calls.peers import Peers, candidates
 from hedgerow.cluster.calls.serving import ECHO, serve
-from hedgerow.cluster.calls.traffic import count_apart
 from hedgerow.cluster.front.clock import Clock, clock_handlers
-from hedgerow.cluster.front.delegates import FrontDelegates
+from hedgerow.cluster.front.forwarding import FrontDelegates
 from hedgerow.cluster.front.metrics import NodeMetrics
 from hedgerow.cluster.front.server import Front
 from hedgerow.cluster.home.board import ClusterBoard, board_handlers
 from hedgerow.cluster.home.enrich import RunHome
 from hedgerow.cluster.indexing import ClusterIndex, ShardServer
+from hedgerow.cluster.indexing.balancer import Balancer
 from hedgerow.cluster.indexing.catalog import Catalog
-from hedgerow.cluster.indexing.folders import remove_when_unused
-from hedgerow.cluster.indexing.home import home_handlers
+from hedgerow.cluster.indexing.folders import home_handlers, remove_when_unused
 from hedgerow.cluster.indexing.storing import store_runs
-from hedgerow.cluster.indexing.warden import Warden
 from hedgerow.cluster.journal import JournalRefs, ask_status
 from hedgerow.cluster.journal.homes import ClusterCommitter, QueueHome, log_entries
 from hedgerow.cluster.journal.runner import Runner
 from hedgerow.cluster.journal.segments import SegmentService
 from hedgerow.cluster.journal.service import Service
-from hedgerow.cluster.journal.vigil import Vigil
+from hedgerow.cluster.journal.suspend_detector import SuspendDetector
 from hedgerow.cluster.map.record import Map
 from hedgerow.cluster.map.stored import StoredMap
 from hedgerow.cluster.node.folder import Folder
@@ -54,10 +53,8 @@ from hedgerow.cluster.node.status import Survey
 from hedgerow.cluster.node.steward import Steward
 from hedgerow.cluster.replicas import blob_handlers, keep, open_objects
 from hedgerow.cluster.replicas.store import ReplicatedObjects
-from hedgerow.cluster.settings.config import Cluster, Node
-from hedgerow.cluster.settings.passing import passed_cluster
-from hedgerow.cluster.worker.cycles import collect_cycles
-from hedgerow.cluster.worker.huge_pages import regain_huge_pages_once_busy
+from hedgerow.cluster.settings.config import Cluster, Node, passed_cluster
+from hedgerow.cluster.worker.memory import collect_cycles, regain_huge_pages_once_busy
 from hedgerow.collect import published
 from hedgerow.collect.routine import Collector
 from hedgerow.engine.coordination.answers import MemoryBoard
@@ -65,13 +62,12 @@ from hedgerow.engine.coordination.lease import release_all
 from hedgerow.engine.core import Engine
 from hedgerow.engine.data.recall import RECALL_SECONDS
 from hedgerow.engine.data.segment_log import Log
-from hedgerow.engine.graph.packs import MOVE_SECONDS
-from hedgerow.engine.identity import Identity, open_store, stamp
-from hedgerow.engine.incarnation import BoundRefs
+from hedgerow.engine.graph.commits import MOVE_SECONDS
+from hedgerow.engine.identity import BoundRefs, Identity, open_store, stamp
 from hedgerow.engine.reading.bundler import Bundler
 from hedgerow.errors import Unavailable
 from hedgerow.format import records
-from hedgerow.service.handlers.usage import meter
+from hedgerow.service.handlers.tokens import meter
 from hedgerow.storage.objects import is_intact
 from hedgerow.storage.refs import Refs
 from hedgerow.util.tasks import spawn
@@ -164,7 +160,9 @@ async def run_home(
     async def logged() -> int:
         return (await ask_status(peers, me)).segments
 
-    await asyncio.gather(runs.sweep(), steward.run(), Warden(peers, lambda: refs.leader == me, logged).run())
+    await asyncio.gather(
+        runs.sweep(), steward.run(), Balancer(peers, lambda: refs.leader == me, logged).run()
+    )
 
 
 def _before_stopping(handover: Callable[[], Awaitable[None]]) -> None:
@@ -265,8 +263,8 @@ async def run_keeper(
 
 async def needs_no_copy(refs: Refs, engine: Engine | None, name: str) -> bool:
     """Whether repair may do without this object: it is a pack that is still inline in the refs, or it is garbage."""
-    (riding,) = await refs.get(records.PACK + name)
-    return bool(riding and is_intact(name, riding.value)) or await is_garbage(engine, name)
+    (inline,) = await refs.get(records.PACK + name)
+    return bool(inline and is_intact(name, inline.value)) or await is_garbage(engine, name)
 
 
 async def is_garbage(engine: Engine | None, name: str) -> bool:
@@ -321,8 +319,10 @@ async def _main(cluster_file: str, name: str, role: str) -> None:
     watching = [] if role == "journal" else [_end_with_history(watcher, refs)]
     if role in ("front", "home"):
         soon = partial(asyncio.get_running_loop().call_later, _REFUSING_SECONDS)
-        refs.vigil = Vigil(peers, partial(soon, _start_again, "this machine's clocks have stood still"))
-        watching.append(refs.vigil.keep_forever())
+        refs.suspend_detector = SuspendDetector(
+            peers, partial(soon, _start_again, "this machine's clocks have stood still")
+        )
+        watching.append(refs.suspend_detector.keep_forever())
     running = _ROLES[role](cluster, peers.live.me, peers, refs, watcher)
     await asyncio.gather(running, follow_supervisor(peers.live), *watching)
 

@@ -17,7 +17,7 @@ import msgspec
 
 from hedgerow.api.release import RELEASE
 from hedgerow.cluster.node.children import GO, MOST_BYTES, Born, Order, dying_with_parent
-from hedgerow.cluster.worker.huge_pages import note_huge_pages
+from hedgerow.cluster.worker.memory import note_huge_pages
 
 MODULES = (
     "hedgerow.cluster.worker.roles",

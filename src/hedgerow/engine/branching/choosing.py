@@ -8,7 +8,7 @@ import numpy as np
 from hedgerow.engine.cells import lookup
 from hedgerow.engine.coordination import helpers
 from hedgerow.engine.core import Engine
-from hedgerow.engine.data.address_set import AddressSet
+from hedgerow.engine.data.rowset import AddressSet
 from hedgerow.engine.graph.version import Version
 from hedgerow.engine.reading.passing import Passing
 from hedgerow.engine.reading.scan_order import addresses_at, held_positions

@@ -21,29 +21,76 @@ from hedgerow.api.limits import is_key_column, key_column
 from hedgerow.api.release import RELEASE
 from hedgerow.engine.branching import choosing
 from hedgerow.engine.branching.choosing import Choice
-from hedgerow.engine.branching.growing import GrowingTree
 from hedgerow.engine.cells import lookup, old, row_revisions
-from hedgerow.engine.coordination import helpers, turns
+from hedgerow.engine.coordination import helpers, scheduling
 from hedgerow.engine.coordination.answers import Part
 from hedgerow.engine.core import Engine
-from hedgerow.engine.data.address_set import AddressSet
-from hedgerow.engine.data.rowset import RowSet
+from hedgerow.engine.data.rowset import AddressSet, RowSet
 from hedgerow.engine.graph import fact_sets
 from hedgerow.engine.graph.version import Version
 from hedgerow.engine.landing.batch import CLOCKS_AGREE, TICK, clock_after, set_back_after
 from hedgerow.engine.operations.operation import Attempt
-from hedgerow.engine.operations.preparing import PACK_BYTES
+from hedgerow.engine.operations.preparing import PACK_BYTES, store_nodes
 from hedgerow.errors import Unavailable
 from hedgerow.format import facts, masks, tree
 from hedgerow.format.claims import I64, NO_SEGMENTS, Claims, Mask, among, claimed_addresses, distinct, joined
 from hedgerow.format.notes import MERGED
-from hedgerow.format.pack import Node, Pointer, StoredCommit
+from hedgerow.format.pack import Manifest, Node, Pointer, StoredCommit
 from hedgerow.format.records import ROW_PRODUCER
 from hedgerow.format.segment import MAX_ROWS, Segment, addresses_of
-from hedgerow.format.states import CONTESTED, LIVE, MASKED, ROWS, SEEN
+from hedgerow.format.states import CONTESTED, LIVE, MASKED, ROWS, SEEN, SHADOWS
 from hedgerow.storage.objects import epoch_of
-from hedgerow.util.pace import pace
-from hedgerow.util.tasks import map_eagerly, map_limited
+from hedgerow.util.tasks import map_eagerly, map_limited, pace
+
+# ------------------------------------------------------------------------------------------------------------
+# A subset's tree. It is stored as it grows, in packs that have no commit, so that it takes little memory.
+
+_STATE_BYTES = 32
+
+
+class GrowingTree:
+    def __init__(self, attempt: Attempt, epoch: int, pack_bytes: int) -> None:
+        self._attempt, self._epoch, self._pack_bytes = attempt, epoch, pack_bytes
+        self._root: Pointer | None = None
+        self._leaves: dict[int, tree.OpenLeaf] = {}
+        self._states: dict[int, int] = {}
+        self._masks: dict[int, bytes] = {}
+        self._size_bytes = 0
+        self.packs: list[str] = []
+
+    async def begin_leaf(self, numbers: I64, states: I64) -> None:
+        """Leave these out. A segment that was seen got no shadow from its rivals, so each counts as contested."""
+        left_out = np.zeros_like(tree.EMPTY_LEAF.states)
+        left_out[numbers & tree.LEAF_MASK] = states & SHADOWS | CONTESTED
+        await self._make_room(len(left_out))
+        self._leaves[int(numbers[0]) >> tree.LEAF_BITS] = tree.EMPTY_LEAF._replace(states=left_out)
+
+    async def put(self, number: int, state: int, mask: bytes = b"") -> None:
+        await self._make_room(_STATE_BYTES + len(mask))
+        self._states[number] = state
+        if mask:
+            self._masks[number] = mask
+
+    def version(self, source: Version, manifest: Manifest) -> Version:
+        """The source with this tree and manifest. What is not stored yet is left for `flushed`."""
+        manifest, base = (
+            replace(manifest, states=self._states, masks=self._masks),
+            replace(source.base, root=self._root),
+        )
+        return Version(source.nodes, manifest, base, source.shared, drafted=self._leaves)
+
+    async def _make_room(self, size_bytes: int) -> None:
+        if self._size_bytes >= self._pack_bytes:
+            engine, nodes = self._attempt.engine, list[Node]()
+            pending = self._states, self._masks, nodes, self._leaves
+            root, _ = await tree.rewrite(engine.commits, self._root, *pending)
+            self.packs.append(name := await store_nodes(engine, self._attempt.fence, self._epoch, nodes))
+            self._root, self._leaves, self._states, self._masks, self._size_bytes = name + root, {}, {}, {}, 0
+        self._size_bytes += size_bytes
+
+
+# ------------------------------------------------------------------------------------------------------------
+# A subset: a commit that holds all of its parent but the samples that a filter rejects.
 
 _POSITIONS_A_PART = 1 << 22
 _SEGMENTS_AT_ONCE = 16
@@ -201,7 +248,7 @@ class _Subset:
         return grown.version(source, manifest)
 
     async def work(self, part: int) -> Part:
-        return Part(0, msgspec.msgpack.encode(await self._kept(part, turns.step)))
+        return Part(0, msgspec.msgpack.encode(await self._kept(part, scheduling.step)))
 
     async def _shared(self, part: int) -> _Kept:
         return msgspec.msgpack.decode(

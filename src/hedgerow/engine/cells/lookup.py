@@ -26,7 +26,7 @@ from hedgerow.format.claims import (
 from hedgerow.format.pack import Pointer
 from hedgerow.format.segment import addresses_of
 from hedgerow.format.states import LIVE, MASKED, ROWS, SEEN
-from hedgerow.util.pace import pace
+from hedgerow.util.tasks import pace
 
 _MATCHES_A_STEP = 1 << 20
 _ROWS_A_SCATTERED_MATCH = 8

@@ -21,8 +21,7 @@ from hedgerow.engine.data import layouts
 from hedgerow.engine.data.segments import Segments
 from hedgerow.engine.rules import rulings
 from hedgerow.engine.rules.merge_rules import NAME_BYTES, Cell, Namer, Put, Removal
-from hedgerow.engine.rules.rulings import Step
-from hedgerow.engine.rules.shapes import Input
+from hedgerow.engine.rules.rulings import Input, Step
 from hedgerow.format.claims import I64, POSITION_BITS, Mask, distinct
 from hedgerow.format.segment import Segment
 

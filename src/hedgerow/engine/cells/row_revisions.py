@@ -24,8 +24,7 @@ from hedgerow.engine.data.segments import Segments
 from hedgerow.engine.graph.version import Version
 from hedgerow.engine.rules import places, stored_cells
 from hedgerow.engine.rules.merge_rules import NAME_BYTES, Cell, Namer
-from hedgerow.engine.rules.rulings import Step
-from hedgerow.engine.rules.shapes import Input
+from hedgerow.engine.rules.rulings import Input, Step
 from hedgerow.format import payloads as large
 from hedgerow.format.claims import I64, POSITION_BITS, Mask, distinct, grouped
 from hedgerow.format.segment import CELL, LINK

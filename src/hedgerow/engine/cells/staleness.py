@@ -13,7 +13,7 @@ from msgspec.structs import replace
 from hedgerow.api.limits import is_key_column, producer_and_key
 from hedgerow.engine.cells import lookup, value_revisions
 from hedgerow.engine.core import Engine
-from hedgerow.engine.data import comparing
+from hedgerow.engine.data import layouts
 from hedgerow.engine.graph.version import Version
 from hedgerow.format import records
 from hedgerow.format.claims import (
@@ -30,8 +30,7 @@ from hedgerow.format.claims import (
 from hedgerow.format.derivations import Check, Derivation, Derived, Place
 from hedgerow.format.pack import Pointer, StoredCommit
 from hedgerow.storage.refs import Entry
-from hedgerow.util.pace import pace
-from hedgerow.util.tasks import map_limited
+from hedgerow.util.tasks import map_limited, pace
 
 # ------------------------------------------------------------------------------------------------------------
 # Whether values are stale: `enrich` computed them from inputs that differ now.
@@ -81,7 +80,7 @@ async def _have_changed(engine: Engine, version: Version, rows: I64, bases: I64,
     changed = np.zeros(len(rows), bool)
     for inputs, (_, group) in zip(kinds, grouped(labels), strict=True):
         if columns := [name for name in inputs if not is_key_column(name)]:
-            changed[group] = await comparing.differ(segments, then[group], rows[group], columns, False)
+            changed[group] = await layouts.differ(segments, then[group], rows[group], columns, False)
         for column in filter(is_key_column, inputs):
             if len(at := group[~changed[group]]):
                 producer, key = producer_and_key(column)
@@ -89,7 +88,7 @@ async def _have_changed(engine: Engine, version: Version, rows: I64, bases: I64,
                 read = await _as_read(
                     engine, producer, key, then[at], bases[at] >> POSITION_BITS, derivations
                 )
-                changed[at] = await comparing.differ(segments, read, now, [key], True)
+                changed[at] = await layouts.differ(segments, read, now, [key], True)
     return changed
 
 

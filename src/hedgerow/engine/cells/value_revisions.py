@@ -26,8 +26,7 @@ from hedgerow.engine.data.segments import Segments
 from hedgerow.engine.graph.version import Version
 from hedgerow.engine.rules import merge_rules, stored_cells
 from hedgerow.engine.rules.merge_rules import EMPTY, NAME_BYTES, Cell, Namer, Occasion, Policy
-from hedgerow.engine.rules.rulings import Step
-from hedgerow.engine.rules.shapes import Input
+from hedgerow.engine.rules.rulings import Input, Step
 from hedgerow.format.claims import (
     I64,
     NO_SEGMENTS,

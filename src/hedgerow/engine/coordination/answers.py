@@ -9,7 +9,7 @@ from contextlib import suppress
 from time import monotonic
 from typing import Any, NamedTuple, Protocol
 
-from hedgerow.engine.coordination.turns import Turn, Turns, Unwanted, caller_waits
+from hedgerow.engine.coordination.scheduling import FairSemaphore, Turn, Unwanted, caller_waits
 from hedgerow.errors import Unavailable
 from hedgerow.util.tasks import Cache
 
@@ -78,7 +78,7 @@ class Answers:
         self._whole: Cache[dict[int, int]] = Cache(cache_bytes // 8)
         self.derived: Cache[Any] = Cache(cache_bytes)
         """What this process has made of some parts, by all that it depends on."""
-        self._turns, self._aside = Turns(_AT_ONCE), Turns(_AT_ONCE)
+        self._turns, self._aside = FairSemaphore(_AT_ONCE), FairSemaphore(_AT_ONCE)
         self._callers: dict[tuple[str, int], list[Callable[[], bool]]] = {}
 
     async def tallies(self, question: str, parts: int) -> dict[int, int]:
@@ -106,7 +106,7 @@ class Answers:
         return Turn(self._turns, self._aside, question, caller_waits.get())
 
     async def part(self, question: str, number: int, work: Callable[[int], Awaitable[Part]]) -> Part:
-        """`work` runs in `turns.current`, which ends it once all who asked for the part have gone."""
+        """`work` runs in `scheduling.current_turn`, which ends it once all who asked for the part have gone."""
         key, waits = (question, number), caller_waits.get()
 
         def is_wanted() -> bool:

@@ -12,9 +12,7 @@ from hedgerow.format.segment import pages_span
 from hedgerow.storage.coding.pieces import FULL_BYTES
 from hedgerow.storage.gathering import get_many
 from hedgerow.storage.objects import Local, Objects
-from hedgerow.util.pace import pace
-from hedgerow.util.room import wait_for
-from hedgerow.util.tasks import map_eagerly, offload
+from hedgerow.util.tasks import map_eagerly, offload, pace, wait_for
 from hedgerow.values.layout import TOO_LARGE
 
 _BATCHES_AT_ONCE = 8

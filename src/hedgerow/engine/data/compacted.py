@@ -11,9 +11,9 @@ from numpy.typing import NDArray
 
 from hedgerow.engine.data.rowset import Runs
 from hedgerow.errors import Unavailable
-from hedgerow.format import compacted, records
+from hedgerow.format import bundle, records
+from hedgerow.format.bundle import MEMBER, Copies, Copy
 from hedgerow.format.claims import I64, POSITION_BITS, POSITION_MASK
-from hedgerow.format.compacted import MEMBER, Copies, Copy
 from hedgerow.format.segment import Segment
 from hedgerow.storage.objects import Objects
 from hedgerow.storage.refs import Refs
@@ -51,12 +51,12 @@ class Compacted:
         if len(runs.stored) < MANY:
             return runs, {}
         positions, numbers = runs.stored & POSITION_MASK, runs.stored >> POSITION_BITS
-        small = np.flatnonzero((stops := positions + runs.lengths) <= compacted.MOST_ROWS)
+        small = np.flatnonzero((stops := positions + runs.lengths) <= bundle.MOST_ROWS)
         stored, entries = runs.stored.copy(), dict[int, Segment]()
         for found, among in await self._find(numbers[small]):
             at = small[among]
-            at = at[stops[at] <= found.members["rows"][numbers[at] % compacted.STRETCH]]
-            stored[at] = found.addresses[numbers[at] % compacted.STRETCH] + positions[at]
+            at = at[stops[at] <= found.members["rows"][numbers[at] % bundle.STRETCH]]
+            stored[at] = found.addresses[numbers[at] % bundle.STRETCH] + positions[at]
             entries |= found.entries
         return (runs._replace(stored=stored).fused() if entries else runs), entries
 
@@ -70,12 +70,12 @@ class Compacted:
 
     async def avoid(self, runs: Runs) -> None:
         """Do without their copies until the records are read again. Some may have been replaced, or lost."""
-        for index in np.unique((runs.stored >> POSITION_BITS) // compacted.STRETCH).tolist():
+        for index in np.unique((runs.stored >> POSITION_BITS) // bundle.STRETCH).tolist():
             await self._avoid(index)
 
     async def _find(self, numbers: I64) -> list[tuple[_Stretch, I64]]:
         """Each stretch that is worth it, with the indexes of its numbers."""
-        order = np.argsort(stretches := numbers // compacted.STRETCH, kind="stable")
+        order = np.argsort(stretches := numbers // bundle.STRETCH, kind="stable")
         bounds = np.flatnonzero(np.diff(stretches[order], prepend=-1, append=-1))
         groups = [order[bounds[at] : bounds[at + 1]] for at in np.flatnonzero(np.diff(bounds) >= MANY)]
         found = await map_eagerly(self._stretch, [int(stretches[it[0]]) for it in groups], _AT_ONCE)
@@ -83,12 +83,12 @@ class Compacted:
 
     async def _stretch(self, index: int) -> _Stretch | None:
         async def read() -> tuple[_Stretch, int]:
-            found = _Stretch(np.zeros(compacted.STRETCH, MEMBER), np.zeros(compacted.STRETCH, np.int64), {})
+            found = _Stretch(np.zeros(bundle.STRETCH, MEMBER), np.zeros(bundle.STRETCH, np.int64), {})
             for copy in copies:
                 members = np.frombuffer(
                     await self._objects.get(copy.segment.object, copy.members_span()), MEMBER
                 )
-                at, rows = members["number"] % compacted.STRETCH, members["rows"].astype(np.int64)
+                at, rows = members["number"] % bundle.STRETCH, members["rows"].astype(np.int64)
                 found.entries[number := next(self._numbers)] = copy.segment
                 found.members[at], found.addresses[at] = (
                     members,
@@ -97,7 +97,7 @@ class Compacted:
             return found, found.members.nbytes + found.addresses.nbytes
 
         with suppress(Unavailable):
-            if copies := (await self._record(compacted.key_of(index))).get(index, []):
+            if copies := (await self._record(bundle.compacted_key(index))).get(index, []):
                 try:
                     return await self._stretches.load(tuple(it.segment.object for it in copies), read)
                 except Unavailable:
@@ -106,7 +106,7 @@ class Compacted:
 
     async def _avoid(self, index: int) -> None:
         with suppress(Unavailable):
-            (await self._record(compacted.key_of(index))).pop(index, None)
+            (await self._record(bundle.compacted_key(index))).pop(index, None)
 
     async def _record(self, key: str) -> dict[int, list[Copy]]:
         async def read() -> tuple[dict[int, list[Copy]], int]:

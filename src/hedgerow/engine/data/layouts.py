@@ -1,8 +1,4 @@
-"""Reading stored rows and values in the types that they were stored in, a bounded part at a time.
-
-The schema's types will not do. What was removed may have a type that its column has lost since, and a null of a
-fixed-size type takes as much memory as a value. Large payloads are not read: rows come with the column `APART`.
-"""
+"""Reading and comparing stored rows and values in the types that they were stored in, a bounded part at a time."""
 
 from collections.abc import AsyncIterator, Collection, Sequence
 from itertools import pairwise
@@ -12,9 +8,17 @@ import pyarrow as pa
 
 from hedgerow import values
 from hedgerow.engine.data.segments import Segments, Types
-from hedgerow.format.claims import I64, POSITION_BITS, grouped
+from hedgerow.format import payloads
+from hedgerow.format.claims import I64, POSITION_BITS, Mask, grouped
 from hedgerow.format.payloads import APART
 from hedgerow.format.segment import TARGET_BYTES, decode_type, part_bounds
+from hedgerow.util.tasks import offload, pace
+
+# ------------------------------------------------------------------------------------------------------------
+# Reading stored rows and values in the types that they were stored in, a bounded part at a time.
+#
+# The schema's types will not do. What was removed may have a type that its column has lost since, and a null of a
+# fixed-size type takes as much memory as a value. Large payloads are not read: rows come with the column `APART`.
 
 _PART_BYTES = 2 * TARGET_BYTES
 """However small a write, what it meets may be huge."""
@@ -82,3 +86,24 @@ def scattered(parts: Sequence[tuple[I64, pa.Array]], count: int) -> pa.Array:
         indexes = np.concatenate([at for at, _ in parts])
         places[indexes] = np.arange(len(indexes))
     return pa.concat_arrays([*(array for _, array in parts), pa.nulls(1, pa.binary())]).take(places)
+
+
+# ------------------------------------------------------------------------------------------------------------
+# Comparing what is stored at pairs of addresses.
+
+
+async def differ(
+    segments: Segments, here: I64, there: I64, names: Collection[str] | None, are_attached: bool
+) -> Mask:
+    """Which pairs hold different things in these columns, or else in any. Address 0 is absent, which a null is not."""
+    differs: Mask = (here == 0) != (there == 0)
+    pairs = np.flatnonzero((here != there) & ~differs)
+    async for group, mine in read(segments, here[pairs], names, widens=not are_attached):
+        async for at, other in read(segments, there[pairs[group]], names, widens=not are_attached):
+            absent, own = pa.nulls(len(at)), pairs[group[at]]
+            paired = mine if len(at) == len(group) else {name: c.take(at) for name, c in mine.items()}
+            sides = payloads.comparable(paired, other)
+            async for name in pace.each({*sides[0], *sides[1]}):
+                ours, theirs = (side.get(name, absent) for side in sides)
+                differs[own] |= await offload(ours.nbytes, values.differ, ours, theirs, are_attached)
+    return differs

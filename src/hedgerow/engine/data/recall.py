@@ -1,11 +1,9 @@
-"""What a process recalls of the refs, so that an operation on a branch that it has just changed need not read them.
+"""Shortening an operation's first read: what a process recalls of the refs, and its look-ups of archived op ids."""
 
-The front that made a branch usually serves its write, its merge and its delete. What it recalls is only a *guess*,
-which the operation's transaction checks: see `operations.operation`.
-"""
-
+import asyncio
 import time
-from collections.abc import Mapping, Sequence
+from collections.abc import Awaitable, Callable, Mapping, Sequence
+from typing import TypeAlias
 
 import msgspec
 
@@ -13,7 +11,13 @@ from hedgerow.engine.data.segment_log import Fence
 from hedgerow.format.records import LAST_REMOVAL, LAST_RIVAL_WRITE
 from hedgerow.format.restrictions import Restrictions
 from hedgerow.storage.refs import Entry
-from hedgerow.util.tasks import Cache
+from hedgerow.util.tasks import Cache, spawn
+
+# ------------------------------------------------------------------------------------------------------------
+# What a process recalls of the refs, so that an operation on a branch that it has just changed need not read them.
+#
+# The front that made a branch usually serves its write, its merge and its delete. What it recalls is only a *guess*,
+# which the operation's transaction checks: see `operations.operation`.
 
 RECALL_SECONDS = 2.0
 """For how long a cluster's front guesses. A wrong guess costs a write its segment, and an older guess is likelier to be
@@ -29,8 +33,10 @@ class Guess(msgspec.Struct, frozen=True):
     """How far op records had been archived in the fence's `Epoch`."""
     entries: dict[str, Entry | None]
     names: Sequence[str]
-    """The names whose entries are guessed. Any others were read for this operation, in the leader's term `reign`."""
-    reign: int = 0
+    """The names whose entries are guessed. Any others were read for this operation, in the leader's term
+    `leader_term`.
+    """
+    leader_term: int = 0
 
 
 class Recall:
@@ -101,3 +107,55 @@ class Recall:
                 return None
             entries[name] = known[0]
         return Guess(fence, archived, entries, names)
+
+
+# ------------------------------------------------------------------------------------------------------------
+# Looking up op ids in the archive. Every operation must do that, and nearly all find nothing.
+
+Read: TypeAlias = Callable[[list[str], int], Awaitable[dict[str, bytes]]]
+"""Finds keys in the archive's segments up to a number."""
+
+
+class Lookups:
+    """Those that start in one turn of the loop share a probe, and in a busy cluster those of one beat.
+
+    None waits for an earlier probe, which may be stuck.
+    """
+
+    def __init__(self, beat_seconds: Callable[[], float] = lambda: 0) -> None:
+        self._beat_seconds = beat_seconds
+        self._looked_at = 0.0
+        self.evicted = 0
+        """How far the last read of the epoch said to look."""
+        self._gathered: list[tuple[str, asyncio.Future[bytes | None]]] = []
+        self._upto = 0
+
+    def start(self, read: Read, key: str, upto: int) -> asyncio.Future[bytes | None]:
+        """A settled key never changes, so it does no harm to look further than was asked."""
+        found: asyncio.Future[bytes | None] = asyncio.get_running_loop().create_future()
+        if not upto:
+            found.set_result(None)
+            return found
+        if not self._gathered:
+            spawn(self._look(read))
+        self._gathered.append((key, found))
+        self._upto = max(self._upto, upto)
+        return found
+
+    async def _look(self, read: Read) -> None:
+        if beat := self._beat_seconds():
+            now = asyncio.get_running_loop().time
+            await asyncio.sleep(self._looked_at + beat - now())
+            self._looked_at = now()
+        gathered, upto = self._gathered, self._upto
+        self._gathered, self._upto = [], 0
+        try:
+            values = await read(list({key: None for key, _ in gathered}), upto)
+        except Exception as error:
+            for _, found in gathered:
+                if not found.done():
+                    found.set_exception(error)
+        else:
+            for key, found in gathered:
+                if not found.done():
+                    found.set_result(values.get(key))

@@ -26,11 +26,10 @@ from hedgerow.format.claims import I64, POSITION_BITS, POSITION_MASK, Claims, Ma
 from hedgerow.format.payloads import APART
 from hedgerow.format.segment import PAGE_BYTES, Column, Header, Segment, decode_type, encode_type, pages_span
 from hedgerow.format.states import check_of
+from hedgerow.storage.gathering import reread
 from hedgerow.storage.objects import Bytes, Local, Objects
-from hedgerow.storage.rereading import reread
-from hedgerow.util import room
-from hedgerow.util.pace import pace
-from hedgerow.util.tasks import Cache, abandon, map_eagerly, offload
+from hedgerow.util import tasks
+from hedgerow.util.tasks import Cache, abandon, map_eagerly, offload, pace
 
 T = TypeVar("T")
 Types: TypeAlias = Mapping[str, pa.DataType]
@@ -248,8 +247,8 @@ class Segments:
     async def _gather(
         self, runs: Runs, count: int, types: Types, copies: Mapping[int, Segment]
     ) -> dict[str, pa.Array]:
-        if room.keeper.get() and (widest := values.nested_bytes(types.values())) > _WIDE_BYTES:
-            await room.wait_for(count * widest)  # A null takes as much as a value, and is not read.
+        if tasks.room_keeper.get() and (widest := values.nested_bytes(types.values())) > _WIDE_BYTES:
+            await tasks.wait_for(count * widest)  # A null takes as much as a value, and is not read.
         if not types or not len(runs.firsts):
             return {name: values.assemble(type, [], runs, count) for name, type in types.items()}
         packed = runs.packed()
@@ -341,8 +340,8 @@ class Segments:
     ) -> dict[str, pa.Array]:
         headers = await self.headers([visit.segment for visit in visits])
         used_bytes = sum(map(_used_bytes, visits))
-        if room.keeper.get():
-            await room.wait_for(
+        if tasks.room_keeper.get():
+            await tasks.wait_for(
                 sum(it.wanted_bytes(header, types) for it, header in zip(visits, headers, strict=True))
             )
         if load := self._pages.loader(visits, headers, _encoded(types), sys.maxsize):

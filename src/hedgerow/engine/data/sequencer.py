@@ -10,8 +10,7 @@ from itertools import accumulate
 from typing import TypeAlias
 
 from hedgerow.engine.data import segment_log
-from hedgerow.engine.data.log_pages import bytes_of
-from hedgerow.engine.data.segment_log import PART_BYTES, Fence
+from hedgerow.engine.data.segment_log import PART_BYTES, Fence, bytes_of
 from hedgerow.format.records import LOG_END, LOG_WAITING, LogPart, decode, encode, log_key
 from hedgerow.format.segment import Segment
 from hedgerow.storage.refs import BULK_KEYS, Entry, Refs

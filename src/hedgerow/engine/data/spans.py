@@ -6,8 +6,7 @@ from itertools import accumulate, pairwise
 from hedgerow.engine.data import _pages
 from hedgerow.storage.gathering import get_many
 from hedgerow.storage.objects import Bytes, Local, Objects, Span
-from hedgerow.util.pace import pace
-from hedgerow.util.tasks import offload
+from hedgerow.util.tasks import offload, pace
 
 _MANY_SPANS = 8
 _SPANS_A_CALL = 256

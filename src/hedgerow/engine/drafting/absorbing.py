@@ -30,15 +30,14 @@ from hedgerow.engine.operations.intake import take_in
 from hedgerow.engine.operations.operation import Attempt, Intent, Unread, perform
 from hedgerow.engine.payloads import uploads
 from hedgerow.errors import AlreadyExists, InvalidInput, Unauthorized, Unavailable
-from hedgerow.format import keyed_rows, links, payloads, records, segment
+from hedgerow.format import keyed_rows, payloads, records, segment
 from hedgerow.format.claims import I64, POSITION_BITS, POSITION_MASK, Claims, distinct, grouped
 from hedgerow.format.pack import Pointer
 from hedgerow.format.payloads import APART, KEY_BYTES
 from hedgerow.format.segment import TARGET_BYTES, addresses_of, part_bounds
 from hedgerow.format.states import SEEN
-from hedgerow.storage.copies import Copies
+from hedgerow.storage.copies import Copies, secure
 from hedgerow.storage.objects import Lost, Objects
-from hedgerow.storage.securing import secure
 from hedgerow.util.tasks import offload
 
 # ------------------------------------------------------------------------------------------------------------
@@ -50,7 +49,7 @@ async def absorb(engine: Engine, token: str, wanted: Sequence[bytes], data: pa.A
     named = await offload(data.nbytes, payloads.name, {"payload": data})
     if not named.names.equals(payloads.name({APART: pa.array(wanted, pa.binary())}).names):
         raise InvalidInput("a payload does not have the hash that its link gives")
-    table = pa.table({"id": pa.array(map(links.absorbed_id, wanted), pa.string()), "payload": data})
+    table = pa.table({"id": pa.array(map(payloads.absorbed_id, wanted), pa.string()), "payload": data})
     keyed, promises, chunks = await offload(data.nbytes, keyed_rows.divide, table, token)
     intake = await offload(keyed.nbytes, take_in, engine.store.secret, keyed, None)
     rows = uploads.Rows(intake, promises, chunks, None)
@@ -172,7 +171,7 @@ async def keep_bytes(
         return
     at, rows = await _rows_of(engine, claims, sides if table is None else sides[:1], met)
     stored = await _links_at(engine, rows)
-    given = links.among(table[APART]) if table is not None and APART in table.column_names else {}
+    given = payloads.links_among(table[APART]) if table is not None and APART in table.column_names else {}
     if not (stored or given):
         return
     linked = {(int(at[index]), link) for index, link in stored.items()}

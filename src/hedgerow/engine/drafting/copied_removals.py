@@ -18,11 +18,11 @@ from hedgerow.engine.drafting.cell_sets import Cells, RowCells, ValueCells, ask_
 from hedgerow.engine.drafting.draft import Draft
 from hedgerow.engine.graph.version import Version
 from hedgerow.engine.history import descent
-from hedgerow.engine.operations.commit_ids import is_collected
+from hedgerow.engine.operations.directory import is_collected
 from hedgerow.engine.operations.operation import writers
 from hedgerow.engine.reading.ancestry import knows
 from hedgerow.engine.reading.provenance import earlier_commits, log_end
-from hedgerow.engine.rules import merge_rules, questions, rulings, timings
+from hedgerow.engine.rules import merge_rules, questions, rulings
 from hedgerow.engine.rules.merge_rules import Cell, Namer
 from hedgerow.engine.rules.rulings import Rulings, Step
 from hedgerow.format.claims import (
@@ -136,7 +136,7 @@ async def _stored_for(draft: Draft, cells: Cells, at: I64) -> _Stored:
 
 async def _listed(steps: list[Step], at: I64, count: int) -> I64:
     """The writes that these cells list. Of equal ones, that is one."""
-    work = partial(timings.ask, questions.times_of_writes, steps, [], np.isin(np.arange(count), at))
+    work = partial(questions.ask, questions.times_of_writes, steps, [], np.isin(np.arange(count), at))
     by_times = await offload(len(at) * rulings.WORK_BYTES, work)
     return joined(which << _TIME_BITS | time for times, which in by_times.items() for time in times)
 

@@ -30,8 +30,7 @@ from hedgerow.engine.data.segment_log import Fence
 from hedgerow.engine.data.segments import Kind, Types
 from hedgerow.engine.drafting import column_types, staging
 from hedgerow.engine.drafting.conflicts import Conflicts, type_conflict
-from hedgerow.engine.drafting.landing_order import MOST_DATES, LandingOrder, idle_claims
-from hedgerow.engine.drafting.staging import Staged
+from hedgerow.engine.drafting.staging import MOST_DATES, LandingOrder, Staged, idle_claims
 from hedgerow.engine.graph import fact_sets
 from hedgerow.engine.graph.version import Version
 from hedgerow.engine.landing.batch import TICK, Proposal
@@ -39,10 +38,9 @@ from hedgerow.engine.operations.operation import Attempt, Stale, Unread
 from hedgerow.engine.operations.preparing import prepare
 from hedgerow.errors import HedgerowError, InvalidInput
 from hedgerow.format import masks
-from hedgerow.format.change import Change, Counts, Plan, Premises, attaches_of
+from hedgerow.format.change import Change, Counts, Detached, Plan, Premises, attaches_of
 from hedgerow.format.claims import I64, POSITION_BITS, Claims, distinct
 from hedgerow.format.derivations import Derivation
-from hedgerow.format.detaches import Detached
 from hedgerow.format.notes import Notes
 from hedgerow.format.pack import Pointer
 from hedgerow.format.payloads import APART
@@ -615,7 +613,7 @@ async def proposal_of(
         merged=dict(source.lines) if source else {},
         reserve_seconds=attempt.reserve_seconds,
         lease=attempt.lease,
-        reign=attempt.reign,
+        leader_term=attempt.leader_term,
         # A plan that was not made on this branch rests on its premises alone.
         guesses={**guards, **await attempt.confirmation(None if attempt.may_plan_on(branch) else branch)},
         touches=touches,

@@ -1,4 +1,5 @@
-"""A value that was given without its column's extension type has that only from the schema.
+"""Carrying Arrow extension types along with values. A value that was given without its column's extension type
+has that type only from the schema.
 
 The column may be freed or retyped while the value is hidden, or on another branch. So when the value comes, the type
 under which it was last read is offered with it, and any other extension is a clash.

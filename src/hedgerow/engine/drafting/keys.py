@@ -18,24 +18,67 @@ from hedgerow.api.limits import MEASURES, key_column
 from hedgerow.engine.cells import namesakes, old, reruns, value_revisions
 from hedgerow.engine.cells.value_revisions import WHOLE, Cells, Revisions, Side
 from hedgerow.engine.data import layouts
-from hedgerow.engine.drafting import copied_removals, overruling, patches, suppressed
+from hedgerow.engine.drafting import copied_removals, overruling
 from hedgerow.engine.drafting.cell_sets import ValueCells
 from hedgerow.engine.drafting.conflicts import Clash
 from hedgerow.engine.drafting.draft import Draft
-from hedgerow.engine.drafting.patches import Patch
 from hedgerow.engine.graph.version import Version
 from hedgerow.engine.rules import rulings
 from hedgerow.engine.rules.merge_rules import MERGES, Policy, Refusal
 from hedgerow.engine.rules.rulings import Step
-from hedgerow.format.claims import I64, POSITION_BITS, Mask, distinct
+from hedgerow.format.claims import I64, POSITION_BITS, Mask, claim_addresses, distinct
 from hedgerow.format.derivations import BASIS, OWN
 from hedgerow.format.segment import CELL, LINK
 from hedgerow.format.states import SEEN
-from hedgerow.util.pace import pace
-from hedgerow.util.tasks import offload
+from hedgerow.util.tasks import map_limited, offload, pace
 
 T = TypeVar("T")
 U = TypeVar("U")
+
+
+# ------------------------------------------------------------------------------------------------------------
+# Patches: the new revisions of a producer's keys, stored in as few segments as will do. They overlay the old.
+
+_SEGMENTS_AT_ONCE = 8
+
+
+class Patch(NamedTuple):
+    key: str
+    rows: I64
+    columns: Mapping[str, pa.Array]
+    is_removal: bool
+    overlaid: I64 | None
+    """Where the revisions that it overlays are stored, if that is known."""
+
+
+async def store_patches(
+    draft: Draft, producer: str, patches: list[Patch], is_contested: bool = False
+) -> None:
+    """They are contested if the draft does not hold all their rows."""
+    groups: dict[tuple[bytes, bool], list[Patch]] = {}
+    for patch in patches:
+        if len(patch.rows):
+            groups.setdefault((patch.rows.tobytes(), patch.is_removal), []).append(patch)
+
+    async def stage(group: list[Patch]) -> None:
+        _, rows, _, is_removal, _ = group[0]
+        columns = {name: column for patch in group for name, column in patch.columns.items()}
+        if (rows[1:] < rows[:-1]).any():
+            order = np.argsort(rows)
+            rows, columns = rows[order], {name: column.take(order) for name, column in columns.items()}
+        columns = {name: values.canonical(column) for name, column in columns.items()}
+        keys = [patch.key for patch in group]
+        overlaid = [patch.overlaid for patch in group if patch.overlaid is not None]
+        staged = await draft.stage(producer, keys, columns, claim_addresses(producer, rows), is_removal)
+        await draft.keep(
+            staged, np.concatenate(overlaid) if len(overlaid) == len(group) else None, is_contested
+        )
+
+    await map_limited(stage, groups.values(), _SEGMENTS_AT_ONCE)
+
+
+# ------------------------------------------------------------------------------------------------------------
+# Joining attached values into a draft.
 
 _MOST_PATCHES = 8
 """If a write's keys change for more different sets of rows than this, all are stored for all of those rows."""
@@ -122,7 +165,7 @@ async def join(draft: Draft, offer: Offer, ours: Mapping[str, I64], policy: Poli
                 for p in each.patches(which)
             ]
             lacks_rows = offer.sight is not None and not offer.sight.after[part].all()
-            await patches.store(draft, offer.producer, made, lacks_rows)
+            await store_patches(draft, offer.producer, made, lacks_rows)
     return held
 
 
@@ -201,7 +244,7 @@ class _Join:
         if self.policy in MERGES:
             is_out = brought & (self.suppressed | ~after & (in_source | arrives))
             if len(at := np.flatnonzero(is_out & ~arrives)):
-                news = await suppressed.news(
+                news = await overruling.suppressed_news(
                     draft, *await self._steps(at), is_out[at], self.theirs.origins()[at]
                 )
                 draft.suppress(column, self.theirs.stored[at[news]])
@@ -389,7 +432,7 @@ class _Join:
         self.equal[at] &= ruled.keeps_ours
         self.keeps_ours[at], self.takes_theirs[at] = ruled.keeps_ours, ruled.takes_theirs
         self.suppressed[at], self.is_changed[at] = (
-            suppressed.among(self.draft, ruled, self.policy),
+            overruling.suppressed_among(self.draft, ruled, self.policy),
             ~ruled.is_ours,
         )
         self.is_theirs[at] = ruled.is_theirs & (self.policy in MERGES)

@@ -9,10 +9,9 @@ from hedgerow.api.access import NO_PRODUCER
 from hedgerow.api.limits import key_column
 from hedgerow.engine.cells import lookup, value_revisions
 from hedgerow.engine.data import layouts
-from hedgerow.engine.drafting import extensions, keys, patches
+from hedgerow.engine.drafting import extensions, keys
 from hedgerow.engine.drafting.draft import Draft
-from hedgerow.engine.drafting.keys import Sight
-from hedgerow.engine.drafting.patches import Patch
+from hedgerow.engine.drafting.keys import Patch, Sight
 from hedgerow.engine.graph.version import Version
 from hedgerow.format.claims import I64, Mask
 from hedgerow.format.derivations import BASIS
@@ -36,7 +35,7 @@ async def carry(draft: Draft) -> None:
                     if each.bases[which].any():
                         columns[key + BASIS] = pa.array(each.bases[which])
                     made.append(Patch(key, rows[part[at[which]]], columns, is_removal, None))
-            await patches.store(draft, producer, made)
+            await keys.store_patches(draft, producer, made)
 
 
 async def count(draft: Draft) -> None:

@@ -1,10 +1,6 @@
-"""Refusing what would come back to a branch of a subset, though it was removed or replaced before that was made.
+"""The history before a subset: refusing what would come back to its branches, though it was removed or replaced."""
 
-A merge does not just leave it out: the same merge the other way round keeps it, and the two must not end differently
-(law 3). A branch of the same subset is held to no more than a write is, to which a row that was left out is new.
-"""
-
-from collections.abc import Awaitable, Callable, Mapping
+from collections.abc import AsyncIterator, Awaitable, Callable, Mapping
 from functools import partial
 from typing import NamedTuple, TypeVar
 
@@ -15,18 +11,28 @@ from hedgerow import values
 from hedgerow.engine.cells import lookup, old, row_revisions, value_revisions
 from hedgerow.engine.cells.lookup import Found
 from hedgerow.engine.core import Engine
-from hedgerow.engine.drafting import forgotten, moves
+from hedgerow.engine.drafting import moves
 from hedgerow.engine.drafting.cell_sets import Question, ask_steps
 from hedgerow.engine.drafting.conflicts import Clash
 from hedgerow.engine.drafting.draft import Draft
 from hedgerow.engine.graph.version import Version
+from hedgerow.engine.history import descent
 from hedgerow.engine.rules import merge_rules, questions, stored_cells
 from hedgerow.engine.rules.merge_rules import Cell, Namer, Occasion, Policy, are_equal
 from hedgerow.format.claims import I64, Claims, Mask
+from hedgerow.format.pack import Pointer
 from hedgerow.format.states import LIVE, SEEN
 
-_STANDS, _REMOVED, _REPLACED = range(3)
 S = TypeVar("S")
+
+
+# ------------------------------------------------------------------------------------------------------------
+# Refusing what would come back to a branch of a subset, though it was removed or replaced before that was made.
+#
+# A merge does not just leave it out: the same merge the other way round keeps it, and the two must not end differently
+# (law 3). A branch of the same subset is held to no more than a write is, to which a row that was left out is new.
+
+_STANDS, _REMOVED, _REPLACED = range(3)
 
 
 class Rows(NamedTuple):
@@ -42,9 +48,9 @@ class Values(NamedTuple):
 
 async def unseen_wholes(draft: Draft, source: Version) -> list[Version]:
     """The wholes that a merge's source does not share, if any may know better than both sides about a value."""
-    if not (ours := await forgotten.wholes(draft)):
+    if not (ours := await wholes(draft)):
         return []
-    shared = await forgotten.sources(draft.engine, draft.source_id)
+    shared = await sources(draft.engine, draft.source_id)
     found = [whole for commit, whole in ours.items() if commit not in shared]
     is_any_news = any(
         [await has_missed(draft.target, each) and await has_missed(source, each) for each in found]
@@ -69,7 +75,7 @@ async def check_import(
         return isinstance(merge_rules.rule(past, offered, policy, Occasion(stored_cells.NOW, b"", name)), str)
 
     engine, refused = draft.engine, at[:0]
-    async for _, whole, which, past in forgotten.known(draft, claims, at, lambda found: found.rows == 0):
+    async for _, whole, which, past in known(draft, claims, at, lambda found: found.rows == 0):
         columns = {name: values.canonical(table[name].take(which)) for name in table.column_names}
         steps = await old.read_rows(engine, whole, past, own := claims.take(which))
         is_out = await ask_steps(refuses, steps, row_revisions.offered(columns).steps, len(which)) != 0
@@ -95,7 +101,7 @@ async def check_keys(draft: Draft, claims: Claims, ours: Found, payloads: Mappin
             [each.get(payloads[i] or b"", 0) for i, each in zip(at.tolist(), anchors, strict=True)], np.int64
         )
 
-    for whole in (await forgotten.wholes(draft)).values():
+    for whole in (await wholes(draft)).values():
         if not len(at := np.flatnonzero(is_open)):
             return
         past = await lookup.find(whole, await lookup.probe_live(engine, claims.take(at), whole), len(at))
@@ -124,9 +130,9 @@ async def check_rows(
     """For those of a merge's ids that lie at these indexes."""
     engine, is_new = draft.engine, (ours.rows | ours.revisions) == 0
     at = at[(theirs.rows[at] != 0) & (theirs.rows[at] != ours.rows[at])]
-    async for commit, whole, which, past in forgotten.revised(draft, claims, at):
+    async for commit, whole, which, past in revised(draft, claims, at):
         is_asked = (past.revisions != ours.revisions[which]) & (past.revisions != theirs.revisions[which])
-        if commit in await forgotten.sources(engine, draft.source_id):
+        if commit in await sources(engine, draft.source_id):
             is_asked &= is_new[which] & (past.rows == 0)
         sides = Rows(whole, past), Rows(source, theirs.take(which)), Rows(draft.target, ours.take(which))
         fates = await _fates(
@@ -239,3 +245,71 @@ def _refuse(
         nothing = pa.nulls(len(listed))
         clash = Clash(producer, key, rows[listed], nothing, nothing, past[listed], theirs[listed])
         draft.conflicts.add(len(at), clash._replace(cause="forgotten" if fate == _REMOVED else "outdated"))
+
+
+# ------------------------------------------------------------------------------------------------------------
+# The past of the rows that a subset left out, for the branches that come from it.
+#
+# A subset holds nothing of an id that its filter rejects, and before format 5 nothing of a removed one. So the
+# subset's source is asked. Where the branch has nothing for a removed id, a write that gives it a row *recalls* the
+# source's cell of that row, and starts from it. Keys are never recalled: only a merge brings them. `revivals` checks
+# all else.
+
+
+class Past(NamedTuple):
+    """What a write starts from."""
+
+    found: Found
+    recalled: list[tuple[Version, I64]]
+    """The indexes at which that is not the branch's, with the version that has it."""
+
+    def take(self, which: I64) -> "Past":
+        """These indexes ascend, and include all that are recalled."""
+        return Past(self.found.take(which), [(whole, which.searchsorted(at)) for whole, at in self.recalled])
+
+
+async def wholes(draft: Draft) -> dict[Pointer, Version]:
+    """The sources of the subsets that the branch comes from, nearest first."""
+    if not draft.target.manifest.removals:  # A subset counts as one.
+        return {}
+    commits = await sources(draft.engine, draft.attempt.branch(draft.branch)[0].head)
+    return {each: await draft.engine.commits.version(each) for each in commits}
+
+
+async def sources(engine: Engine, head: Pointer) -> list[Pointer]:
+    return [each.parents[0] async for each in descent.landmarks(engine, head) if descent.is_subset(each)]
+
+
+class Known(NamedTuple):
+    commit: Pointer
+    whole: Version
+    at: I64
+    found: Found
+
+
+async def known(
+    draft: Draft, claims: Claims, at: I64, is_meant: Callable[[Found], Mask]
+) -> AsyncIterator[Known]:
+    """Those of the ids at these indexes that are meant, by what the nearest of the `wholes` that knows them has."""
+    for commit, whole in (await wholes(draft)).items() if len(at) else ():
+        found = await lookup.find(
+            whole, await lookup.probe_live(draft.engine, claims.take(at), whole), len(at)
+        )
+        is_known = (found.rows | found.revisions) != 0
+        if len(which := np.flatnonzero(is_known & is_meant(found))):
+            yield Known(commit, whole, at[which], found.take(which))
+        at = at[~is_known]
+
+
+def revised(draft: Draft, claims: Claims, at: I64) -> AsyncIterator[Known]:
+    return known(draft, claims, at, lambda found: found.revisions != 0)
+
+
+async def recall(draft: Draft, claims: Claims, ours: Found, wanted: Mask) -> Past:
+    """For the ids that are `wanted`. To a write, a row that the filter left out is new."""
+    past = Past(Found(ours.rows.copy(), ours.revisions.copy()), [])
+    unknown = np.flatnonzero(wanted & ((ours.rows | ours.revisions) == 0))
+    async for _, whole, at, found in known(draft, claims, unknown, lambda it: it.rows == 0):
+        past.found.rows[at], past.found.revisions[at] = found
+        past.recalled.append((whole, at))
+    return past

@@ -16,26 +16,17 @@ from hedgerow.engine.cells import lookup, old, reruns, row_revisions, withdrawal
 from hedgerow.engine.cells.lookup import Found
 from hedgerow.engine.cells.row_revisions import Anchors, RowRevisions, has_payload
 from hedgerow.engine.data import layouts
-from hedgerow.engine.drafting import (
-    absorbing,
-    column_types,
-    copied_removals,
-    forgotten,
-    overruling,
-    revivals,
-    suppressed,
-    tracing,
-)
+from hedgerow.engine.drafting import absorbing, cell_sets, column_types, copied_removals, overruling, revivals
 from hedgerow.engine.drafting.cell_sets import RowCells
 from hedgerow.engine.drafting.conflicts import Clash
 from hedgerow.engine.drafting.draft import ROW, Draft, arrays, gain_rows
-from hedgerow.engine.drafting.forgotten import Past
+from hedgerow.engine.drafting.revivals import Past
 from hedgerow.engine.graph.version import Version
-from hedgerow.engine.payloads import mending
+from hedgerow.engine.payloads import healing
 from hedgerow.engine.rules import rulings
 from hedgerow.engine.rules.merge_rules import MERGES, UNDOS, Policy, Refusal
 from hedgerow.engine.rules.rulings import Rulings
-from hedgerow.format import links
+from hedgerow.format import payloads
 from hedgerow.format import payloads as large
 from hedgerow.format.claims import (
     I64,
@@ -103,13 +94,13 @@ async def join(
     else:
         wanted = np.zeros(len(ours.rows), bool)
         wanted[at] = offer.present()[at]
-        past = await forgotten.recall(draft, offer.claims, ours, wanted)
+        past = await revivals.recall(draft, offer.claims, ours, wanted)
     is_plain = await _are_plain(draft, offer, past.found, policy, matches)
     if reorders:
         is_plain &= ours.rows == 0
     lost, is_twin = np.zeros_like(ours.rows), np.zeros_like(is_plain)
     if offer.source or policy == "undo":
-        lost[at] = await mending.lost(draft.engine, ours.rows[at], offer.stored.rows[at])
+        lost[at] = await healing.lost_of_pairs(draft.engine, ours.rows[at], offer.stored.rows[at])
         if len(twins := np.flatnonzero(is_plain & (lost != 0))):
             is_twin[twins] = await _compare(draft, offer, ours.rows, twins, False)
         is_plain &= lost == 0
@@ -157,7 +148,7 @@ async def join(
     addresses = await _hold(draft, offer, taken, matches)
     if len(mends):
         intact = np.where(lost == ours.rows, offer.stored.rows, ours.rows)
-        async for group, table in mending.mended(draft.engine, lost[mends], intact[mends]):
+        async for group, table in healing.mended(draft.engine, lost[mends], intact[mends]):
             addresses[mends[group]] = await _store(draft, table, offer.claims.take(mends[group]))
     if decision:
         await _revise(draft, offer.claims.take(ruled), ours.rows[ruled], addresses[ruled], decision)
@@ -209,10 +200,12 @@ async def _starts(draft: Draft, stored: dict[str, pa.Array], at: I64) -> pa.Arra
     if large.APART not in stored:
         return inline
     cut = large.KEY_BYTES + large.PLACE.size
-    linked = links.among(apart := stored[large.APART].take(at))
+    linked = payloads.links_among(apart := stored[large.APART].take(at))
     firsts = pa.array([each and each[:cut] for each in large.without(apart, linked).to_pylist()], pa.binary())
     if linked:  # The store cannot read these, so a refusal says where they are.
-        shown = dict(enumerate(inline.to_pylist())) | {i: links.describe(it) for i, it in linked.items()}
+        shown = dict(enumerate(inline.to_pylist())) | {
+            i: payloads.describe_link(it) for i, it in linked.items()
+        }
         inline = pa.array(shown.values(), pa.binary())
     return await draft.engine.segments.payloads({"payload": inline, large.APART: firsts})
 
@@ -311,7 +304,7 @@ async def _decide(draft: Draft, offer: Offer, past: Past, policy: Policy) -> _De
     is_changed = ~ruled.is_ours | np.array(
         [len(a) > len(b) for a, b in zip(anchors, here.anchors, strict=True)]
     )
-    is_out = suppressed.among(draft, ruled, policy)
+    is_out = overruling.suppressed_among(draft, ruled, policy)
     offered = np.ones(len(known), bool) if policy in UNDOS else offer.present() & ~is_out
     is_kept = ruled.keeps_ours | (ours.rows == 0)
     if offer.source:
@@ -320,7 +313,7 @@ async def _decide(draft: Draft, offer: Offer, past: Past, policy: Policy) -> _De
         # A row that a revert took from elsewhere is offered by every merge, though its revision is not new.
         stored = np.maximum(*offer.stored)
         is_old = await draft.target.states(stored >> POSITION_BITS) & SEEN != 0
-        news = await suppressed.news(draft, sides[0], sides[1], is_out & ~is_old, stored)
+        news = await overruling.suppressed_news(draft, sides[0], sides[1], is_out & ~is_old, stored)
         draft.suppress(ROW, offer.stored.rows[news])
     draft.counts.unchanged += int(np.count_nonzero(offered & is_kept & ~ruled.takes_theirs))
     return _Decision(
@@ -362,9 +355,9 @@ async def _are_merged(
         [bool(own and rival and has_payload(rival) and not has_payload(own)) for own, rival in pairs]
     )
     if len(at := np.flatnonzero(found)):
-        found[await tracing.had_payload(draft.attempt, RowCells(draft.engine, offer.claims), version, at)] = (
-            False
-        )
+        found[
+            await cell_sets.had_payload(draft.attempt, RowCells(draft.engine, offer.claims), version, at)
+        ] = False
     return found
 
 

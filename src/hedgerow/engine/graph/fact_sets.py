@@ -11,9 +11,9 @@ from typing import NamedTuple
 
 from hedgerow.engine.graph.commits import Commits
 from hedgerow.format.facts import GAP
-from hedgerow.format.note_tree import NoteTree
 from hedgerow.format.notes import FACTS
 from hedgerow.format.pack import Lineage, Node, NoteNode, Pointer, StoredCommit, Subtree
+from hedgerow.format.tree import NoteTree
 from hedgerow.storage.objects import NAME_LENGTH, Lost
 from hedgerow.util.tasks import map_eagerly
 

@@ -1,11 +1,11 @@
 """`Version`: the content of one commit. It says which positions of which segments are held, and the schema."""
 
-from collections.abc import AsyncIterator, Collection, Iterable, Mapping
+from collections.abc import AsyncGenerator, AsyncIterator, Collection, Iterable, Mapping
 from dataclasses import dataclass, field
 from functools import cached_property, lru_cache
 from itertools import repeat
 from operator import add
-from typing import Any, NamedTuple
+from typing import Any, NamedTuple, TypeVar
 
 import numpy as np
 import pyarrow as pa
@@ -13,15 +13,70 @@ from msgspec.structs import replace
 
 from hedgerow import values
 from hedgerow.api.limits import is_key_column, keys_by_producer
-from hedgerow.engine.graph.notebook import Notebook
 from hedgerow.format import _scattered, masks, pack, tree
 from hedgerow.format.change import MASK_BYTES_AN_ENTRY, Change, Plan, Premises
 from hedgerow.format.claims import I64, POSITION_BITS, POSITION_MASK, Mask, distinct, grouped
-from hedgerow.format.notes import Notes, from_text
-from hedgerow.format.pack import Base, Manifest, Node
+from hedgerow.format.notes import KINDS, Kind, Notes, from_text
+from hedgerow.format.pack import Base, Manifest, Node, Subtree
 from hedgerow.format.segment import decode_type, encode_type
 from hedgerow.format.states import CONTESTED, HELD, LIVE, MASKED, ROWS, SEEN, SHADOWS, shadowed
+from hedgerow.format.tree import Nodes, NoteTree, Test
 from hedgerow.util.tasks import map_eagerly
+
+T = TypeVar("T")
+
+
+# ------------------------------------------------------------------------------------------------------------
+# `Notebook`: all the notes of one version. Trees that it shares with others are overridden by a short tail.
+
+
+@dataclass(frozen=True)
+class Notebook:
+    nodes: Nodes
+    roots: Mapping[str, Subtree]
+    tail: Notes
+
+    async def get(self, kind: Kind[T], key: str) -> T | None:
+        if (note := kind.of(self.tail).get(key)) is not None:
+            return note
+        return await NoteTree(self.nodes, kind).get(self.roots.get(kind.name), key)
+
+    async def has(self, kind: Kind[T], key: str) -> bool:
+        return await self.get(kind, key) is not None
+
+    async def all(self, kind: Kind[T]) -> dict[str, T]:
+        return {key: note async for key, note, _ in self.beyond(kind, Notebook(self.nodes, {}, Notes()))}
+
+    async def beyond(
+        self, kind: Kind[T], other: "Notebook", matters: Test = lambda _: True
+    ) -> AsyncGenerator[tuple[str, T, T | None], None]:
+        """The keys that the other lacks, or has otherwise, with both notes. It may skip what does not matter."""
+        tree, root = NoteTree(self.nodes, kind), self.roots.get(kind.name)
+        recent = kind.of(self.tail) | (kind.of(other.tail) if root and matters(root) else {})
+        for key in recent:
+            ours, theirs = await self.get(kind, key), await other.get(kind, key)
+            if ours is not None and ours != theirs:
+                yield key, ours, theirs
+        async for key, note in tree.beyond(root, other.roots.get(kind.name), matters):
+            if key not in recent:
+                yield key, note, await other.get(kind, key)
+
+    def without(self, kind: Kind[Any]) -> "Notebook":
+        roots = {name: root for name, root in self.roots.items() if name != kind.name}
+        return Notebook(self.nodes, roots, replace(self.tail, **{kind.name: {}}))
+
+    async def flushed(self, depth: int, out: list[Node]) -> dict[str, Subtree]:
+        """The roots of trees that hold the tail too."""
+        roots = dict(self.roots)
+        for kind in KINDS:
+            if changes := kind.of(self.tail):
+                tree = NoteTree(self.nodes, kind)
+                roots[kind.name] = await tree.rewrite(roots.get(kind.name), changes, depth, out)
+        return roots
+
+
+# ------------------------------------------------------------------------------------------------------------
+# `Version`: the content of one commit. It says which positions of which segments are held, and the schema.
 
 _FEW = 8
 """Up to this many states are quicker to look up one by one."""
@@ -352,3 +407,23 @@ class Version:
 
 def _entries(maps: Base | Manifest) -> int:
     return len(maps.counts) + 4 * (len(maps.types) + len(maps.old_notes))
+
+
+# ------------------------------------------------------------------------------------------------------------
+# Notes that undoing turns on and off. Each counts its turns, so the higher is the later.
+
+
+class Switches(NamedTuple):
+    """Those of one kind. Each has a name, and is on after an odd number of turns."""
+
+    kind: Kind[int]
+
+    async def on(self, version: Version) -> set[str]:
+        return {name for name, turn in (await version.notes.all(self.kind)).items() if turn % 2}
+
+    async def turn(self, version: Version, name: str, is_on: bool, changes: Notes) -> bool:
+        """Add the note that a version needs for that, and say whether it needs one."""
+        turn = await version.notes.get(self.kind, name) or 0
+        if is_needed := turn % 2 != is_on:
+            self.kind.of(changes)[name] = turn + 1
+        return is_needed

@@ -13,7 +13,7 @@ from hedgerow.api.outcomes import Commit
 from hedgerow.engine.core import Engine
 from hedgerow.engine.landing.batch import MAX_FORKS
 from hedgerow.engine.operations import directory
-from hedgerow.engine.operations.commit_ids import is_collected
+from hedgerow.engine.operations.directory import is_collected
 from hedgerow.engine.operations.operation import Attempt, outcomes, writers
 from hedgerow.engine.reading import ancestry
 from hedgerow.engine.reading.provenance import known_writers

@@ -20,7 +20,7 @@ from weakref import WeakKeyDictionary
 from hedgerow.engine.core import Engine
 from hedgerow.engine.graph.commits import Commits
 from hedgerow.engine.history import descent
-from hedgerow.engine.landing import merge_records
+from hedgerow.engine.landing import batch
 from hedgerow.engine.landing.batch import MAX_FORKS
 from hedgerow.engine.operations import directory
 from hedgerow.engine.operations.operation import Attempt
@@ -89,7 +89,7 @@ async def ending(attempt: Attempt, ref: Ref, force: bool) -> Ending:
     # It counts as unheld. Its depth is unknown, so it vouches only for merges at a known one.
     record_key = records.MERGED + ref.line
     (record,) = await attempt.engine.refs.get(record_key)
-    holders = merge_records.joined(ref.merged, merge_records.stored(record))
+    holders = batch.joined(ref.merged, batch.stored_holders(record))
     changes = {
         record_key: None,
         records.UNHELD + ref.line: encode(await attempt.engine.now()),
@@ -123,7 +123,7 @@ async def _ending(attempt: Attempt, ref: Ref, force: bool) -> Ending:
 
 def late_ending(holders: Holders) -> Ended:
     """For a line that ended with no record, and has gained these holders since. Its origin holds all of it too."""
-    return Ended(0, {merge_records.UNKNOWN: (_ANY_DEPTH, 0), **holders})
+    return Ended(0, {batch.UNKNOWN: (_ANY_DEPTH, 0), **holders})
 
 
 @dataclass
@@ -206,13 +206,13 @@ class _Search:
             (stored,) = await self.engine.read_settled([records.DROPPED + step.line])
             ended = decode(stored, type=Ended | int) if stored else None
             if isinstance(ended, Ended):
-                holders, depth = merge_records.joined(ended.holders, holders), depth or ended.depth
+                holders, depth = batch.joined(ended.holders, holders), depth or ended.depth
             else:
-                holders = merge_records.joined(self.head.depth if ended is None else ended, holders)
+                holders = batch.joined(self.head.depth if ended is None else ended, holders)
         steps = []
         for holder, (reached, at, *_) in holders.items():
             if depth and reached >= depth:
-                steps += guess if holder == merge_records.UNKNOWN else [_Step(holder, at, step.is_guess)]
+                steps += guess if holder == batch.UNKNOWN else [_Step(holder, at, step.is_guess)]
         return [each for each in steps if each.line]
 
     async def _read(self, line: str, *likely: str) -> None:
@@ -225,7 +225,7 @@ class _Search:
         for each, record in zip(lines, found, strict=True):
             entry = entries[name_of(each)]
             ref = living if (living := ref_in(entry)) and living.line == each else None
-            holders = merge_records.joined(ref.merged if ref else {}, merge_records.stored(record))
+            holders = batch.joined(ref.merged if ref else {}, batch.stored_holders(record))
             revisions = entry.revision if entry else 0, record.revision if record else 0
             self.lines[each] = _Line(each, ref, revisions[0], holders, revisions[1])
 

@@ -1,7 +1,7 @@
 """A batch of proposals, as one pack of commits and the transaction that publishes it."""
 
 import time
-from collections.abc import Mapping
+from collections.abc import Collection, Iterable, Mapping
 from datetime import UTC, datetime, timedelta
 from itertools import repeat
 from operator import eq
@@ -12,15 +12,13 @@ from hedgerow.api.outcomes import Commit
 from hedgerow.engine.data.segment_log import Fence
 from hedgerow.engine.graph import fact_sets
 from hedgerow.engine.graph.commits import Commits, NewPack, describe_all
-from hedgerow.engine.landing import merge_records
 from hedgerow.engine.landing.rebasing import rebase
 from hedgerow.format import pack, records
-from hedgerow.format.change import Counts, Plan
-from hedgerow.format.detaches import Detached
+from hedgerow.format.change import Counts, Detached, Plan
 from hedgerow.format.pack import Lineage, Manifest, Node, Pointer, SetBack, StoredCommit
-from hedgerow.format.records import OpRecord, Ref, encode
+from hedgerow.format.records import Holders, MergeRecord, OpRecord, Ref, decode, encode
 from hedgerow.storage.objects import epoch_of
-from hedgerow.storage.refs import Refs, reign_guard
+from hedgerow.storage.refs import LEADER_TERM, Entry, Refs, leader_term_guard
 
 MAX_FORKS = 8
 SHARED_TAIL = 32
@@ -63,7 +61,7 @@ class Proposal(msgspec.Struct, frozen=True, array_like=True, forbid_unknown_fiel
     """If it proves stale, how long to hold back proposals that would make it stale again."""
     lease: str = ""
     """The key that its operation renews for as long as it runs."""
-    reign: int = 0
+    leader_term: int = 0
     """The leader's term in which its planner read the refs, as in `Attempt`."""
     guesses: dict[str, int] = {}
     """`Attempt.confirmation`: keys, with the revisions that they must have."""
@@ -181,10 +179,10 @@ async def stage(
     changes: dict[str, bytes | None] = {}
     if merges := [(p.merged, depth) for depth, p in enumerate(proposals, batch.first_depth) if p.merged]:
         are_new = is_first_try and all(proposal.has_guessed for proposal in proposals)
-        guards, merged = await merge_records.stage(refs, batch.moved.line, batch.ancestors, merges, are_new)
+        guards, merged = await stage_merge_records(refs, batch.moved.line, batch.ancestors, merges, are_new)
         changes |= merged
     changes |= await commits.packs.stage(batch.pack.name, batch.pack.data)
-    fence, reign = proposals[0].fence, 0
+    fence, leader_term = proposals[0].fence, 0
     for p in proposals:
         record = OpRecord(p.request, batch.commits[id(p)], list(p.segments))
         is_free, recorded = records.recording(p.op_id, record, p.guesses)
@@ -193,9 +191,9 @@ async def stage(
         if p.touches:
             changes |= dict.fromkeys(p.touches, b"")
         fence = min(fence, p.fence)
-        if p.reign:
-            reign = min(reign or p.reign, p.reign)
-    guards |= fence.guard() | reign_guard(reign)
+        if p.leader_term:
+            leader_term = min(leader_term or p.leader_term, p.leader_term)
+    guards |= fence.guard() | leader_term_guard(leader_term)
     changes[records.REF + proposals[0].name] = encode(batch.moved)
     return guards, changes
 
@@ -318,3 +316,61 @@ def _commit(
         last_detach=last_detach(parent_id, parent, ref.line),
         lineage=lineage,
     )
+
+
+# ------------------------------------------------------------------------------------------------------------
+# Merge records: which other lines have merged a line, and how far. `writing.merged` decides what they prove.
+
+MAX_HOLDERS = 64
+MAX_RECORDED_FORKS = 8
+"""A line's own forks have places apart. Any number of them may merge it, and none of them makes it merged."""
+UNKNOWN = ""
+"""The holder in a record of format 1, which gave only a depth."""
+
+
+def stored_holders(entry: Entry | None) -> Holders:
+    return joined(decode(entry.value, type=MergeRecord)) if entry else {}
+
+
+def joined(*merged: MergeRecord) -> Holders:
+    """Each holder's deepest merge, for the few that reach deepest, and of those the latest.
+
+    Forgetting one can only refuse a delete, until it merges the line again.
+    """
+    holders: Holders = {}
+    for record in merged:
+        entries: Holders = {UNKNOWN: (record, 0)} if isinstance(record, int) else record
+        deeper = {line: merge for line, merge in entries.items() if merge[0] > holders.get(line, (0,))[0]}
+        holders = {**deeper, **holders, **deeper}
+    ranked = sorted(holders.items(), key=lambda item: -item[1][0])
+    others, forks = ([item for item in ranked if len(item[1]) == length] for length in (2, 3))
+    return dict(others[:MAX_HOLDERS] + forks[:MAX_RECORDED_FORKS])
+
+
+async def stage_merge_records(
+    refs: Refs,
+    holder: str,
+    ancestors: Collection[str],
+    merges: Iterable[tuple[dict[str, int], int]],
+    are_new: bool,
+) -> tuple[dict[str, int], dict[str, bytes]]:
+    """The guards and changes that record merges into `holder`, which is a fork of the lines `ancestors`.
+
+    Each merge gives the depths that it takes in, and its own. With `are_new` it guesses that no line was merged
+    before, and the guards fail if one was.
+    """
+    new: dict[str, list[Holders]] = {}
+    for taken, at in merges:
+        for line, depth in taken.items():
+            merge = (depth, at, 1) if line in ancestors else (depth, at)
+            new.setdefault(records.MERGED + line, []).append({holder: merge})
+    guards, changes = {}, {}
+    # A stale read fails its guard, or shows a merge that was recorded.
+    entries = await refs.get(*new, LEADER_TERM) if new and not are_new else [None] * len(new)
+    for key, entry in zip(new, entries, strict=False):
+        first, *later = new[key]
+        if not (entry or later) and first[holder][0]:  # A line's first merge, as most are.
+            guards[key], changes[key] = 0, encode(first)
+        elif (after := joined(before := stored_holders(entry), first, *later)) != before:
+            guards[key], changes[key] = entry.revision if entry else 0, encode(after)
+    return guards, changes

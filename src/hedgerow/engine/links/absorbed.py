@@ -22,10 +22,9 @@ from hedgerow.engine.data.segments import Types
 from hedgerow.engine.graph.version import Version
 from hedgerow.engine.operations import directory
 from hedgerow.errors import InvalidInput, Unavailable
-from hedgerow.format import links, payloads
+from hedgerow.format import payloads
 from hedgerow.format.claims import I64, NO_SEGMENTS, POSITION_BITS, Claims, Mask, claim_ids, distinct, grouped
-from hedgerow.format.links import LINK, UNREAD, Link, stays_inside
-from hedgerow.format.payloads import APART
+from hedgerow.format.payloads import APART, LINK, UNREAD, Link, stays_inside
 from hedgerow.format.records import PLACE, ref_in
 from hedgerow.format.states import SEEN
 from hedgerow.storage.copies import Copies, verify_copies
@@ -56,7 +55,7 @@ async def gather(
     found = await engine.segments.gather_stored(runs, count, types)
     if (apart := found.pop(APART, None)) is None:
         return found
-    linked = links.among(apart)
+    linked = payloads.links_among(apart)
     if as_places and not linked and _are_worth_requests(apart):
         return found | {APART: apart}
     own = payloads.without(apart, linked) if linked else apart
@@ -89,7 +88,7 @@ async def links_at(engine: Engine, addresses: I64) -> dict[int, bytes]:
         return {}
     at = np.flatnonzero(np.isin(numbers, linking))
     apart = (await engine.segments.take(addresses[at], {APART: pa.binary()}))[APART]
-    return {int(at[index]): link for index, link in links.among(apart).items()}
+    return {int(at[index]): link for index, link in payloads.links_among(apart).items()}
 
 
 async def left(engine: Engine, addresses: I64, at_head: str | None = None) -> dict[int, bytes]:
@@ -174,7 +173,7 @@ async def _find(
     commit: str,
     look: Callable[[Engine, Version, Claims], Awaitable[I64]],
 ) -> I64:
-    ids = pa.array(map(links.absorbed_id, wanted), pa.string()).dictionary_encode()
+    ids = pa.array(map(payloads.absorbed_id, wanted), pa.string()).dictionary_encode()
     claims = claim_ids(engine.store.secret, ids.dictionary)
     rows = np.zeros(len(claims.keys), np.int64)
     with suppress(Lost):

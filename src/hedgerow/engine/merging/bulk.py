@@ -16,7 +16,7 @@ import numpy as np
 
 from hedgerow.engine.cells import lookup, value_revisions
 from hedgerow.engine.data.segments import Kind
-from hedgerow.engine.drafting import forgotten, rows
+from hedgerow.engine.drafting import revivals, rows
 from hedgerow.engine.drafting.draft import Draft
 from hedgerow.engine.graph.grafting import graft
 from hedgerow.engine.graph.version import Difference, Version
@@ -136,7 +136,7 @@ class Bulk:
         """The offered rows in these segments whose ids have more to them, in order, with their claims."""
         source, target = self._source, self._draft.target
         searches = [(source, target, np.append(revisions, contested))]
-        beyond, wholes = await target.beyond(source), (await forgotten.wholes(self._draft)).values()
+        beyond, wholes = await target.beyond(source), (await revivals.wholes(self._draft)).values()
         if len(beyond.live()) < len(contested) and not any(each.manifest.removals for each in wholes):
             own, states, _ = beyond.take(beyond.ours & LIVE != 0)
             own = own[~self._are((await self._facts(own, states))[0], _has_values)]
@@ -149,7 +149,7 @@ class Bulk:
                     await lookup.find(side, matches, len(claims.keys)) for side in (source, target)
                 ]
                 meets = (ours.rows | ours.revisions | theirs.revisions) != 0
-                async for each in forgotten.revised(self._draft, claims, np.flatnonzero(~meets)):
+                async for each in revivals.revised(self._draft, claims, np.flatnonzero(~meets)):
                     meets[each.at] = True
                 meets &= among(theirs.rows >> POSITION_BITS, taken)
                 found.append(np.stack([theirs.rows, *(half.view(np.int64) for half in claims[:2])])[:, meets])

@@ -31,7 +31,7 @@ from hedgerow.engine.drafting import absorbing, extensions, keys, moves, revival
 from hedgerow.engine.drafting.draft import Draft, Source, proposal_of, propose
 from hedgerow.engine.graph.version import Difference, Version
 from hedgerow.engine.history.merged import lines_taken
-from hedgerow.engine.merging import bulk, hidden_reruns, left_out, reading_ahead, spare_bases
+from hedgerow.engine.merging import bulk, equal_work, left_out, reading_ahead
 from hedgerow.engine.notes import known_reverts, merge_notes, old_formats, renewals, revert_screen, reverted
 from hedgerow.engine.operations.operation import Attempt, Stale, Unread
 from hedgerow.engine.rules.merge_rules import Policy
@@ -251,9 +251,9 @@ class _Planner:
             if in_bulk:
                 segments |= await self._note(await in_bulk.take_values(self._after, bool(self._wholes)))
             await self._take_all({n: s for n, s in segments.items() if n not in of_rows}, self._take_values)
-        await hidden_reruns.check(draft, self._source, difference, self._policy)
+        await equal_work.check_hidden_reruns(draft, self._source, difference, self._policy)
         await old_formats.take_back_keys(draft, self._source)
-        await spare_bases.take_fresh(draft, self._policy)
+        await equal_work.take_fresh_bases(draft, self._policy)
         await moves.count(draft)
         extensions.of_merge(draft, self._source)
         if draft.revises_rows:

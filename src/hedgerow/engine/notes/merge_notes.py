@@ -6,12 +6,10 @@ from typing import Any, NamedTuple
 import numpy as np
 
 from hedgerow.engine.drafting.draft import Draft
-from hedgerow.engine.graph.notebook import Notebook
-from hedgerow.engine.graph.version import Difference, Version
+from hedgerow.engine.graph.version import Difference, Notebook, Version
 from hedgerow.engine.history import descent
 from hedgerow.engine.history.descent import commit_of
-from hedgerow.format.detaches import Detached
-from hedgerow.format.note_tree import Test
+from hedgerow.format.change import Detached
 from hedgerow.format.notes import (
     DETACHES,
     JOINED,
@@ -25,6 +23,7 @@ from hedgerow.format.notes import (
 )
 from hedgerow.format.pack import Pointer, StoredCommit, Subtree
 from hedgerow.format.states import LIVE, SEEN
+from hedgerow.format.tree import Test
 
 # ------------------------------------------------------------------------------------------------------------
 # The notes that every merge takes over. Of two for one key it keeps the greater, so a descendant's are never less.

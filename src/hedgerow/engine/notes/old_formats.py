@@ -8,15 +8,14 @@ from hedgerow.api.outcomes import Commit
 from hedgerow.engine.cells import lookup, old, row_revisions, value_revisions, withdrawals
 from hedgerow.engine.cells.value_revisions import Revisions
 from hedgerow.engine.core import Engine
-from hedgerow.engine.drafting import forgotten, keys, moves, revivals, rows, withdrawing
+from hedgerow.engine.drafting import keys, moves, revivals, rows, withdrawing
 from hedgerow.engine.drafting.conflicts import missed_undo_conflict
 from hedgerow.engine.drafting.draft import Draft
-from hedgerow.engine.graph.switches import Switches
-from hedgerow.engine.graph.version import Version
+from hedgerow.engine.graph.version import Switches, Version
 from hedgerow.engine.history import descent
 from hedgerow.engine.notes import known_reverts, renewals, reverted
-from hedgerow.engine.operations.commit_ids import is_collected
-from hedgerow.engine.rules import rulings, timings
+from hedgerow.engine.operations.directory import is_collected
+from hedgerow.engine.rules import questions, rulings
 from hedgerow.engine.rules.merge_rules import Policy
 from hedgerow.format import pack
 from hedgerow.format.claims import I64, POSITION_BITS, Claims
@@ -51,7 +50,7 @@ async def take_back_keys(draft: Draft, source: Version | None = None) -> None:
             await old.read_dated_rows(engine, *side, claims) for side in zip(versions, found, strict=True)
         ]
         args = sides[0], sides[1] if source else [], len(rows)
-        removed = await offload(len(rows) * rulings.WORK_BYTES, timings.lasting_removals, *args)
+        removed = await offload(len(rows) * rulings.WORK_BYTES, questions.lasting_removals, *args)
         times = sorted({time for each in removed for time in each})
         commits = await descent.writers_of(draft.attempt, np.array(times, np.int64) << POSITION_BITS)
         for time, commit in zip(times, commits, strict=True):
@@ -109,7 +108,7 @@ async def check_merge(draft: Draft, action: str, source: Version, is_preferred: 
     """Also takes over the source's notes, if they are about a branch that the target is a subset of."""
     commits, differing = draft.engine.commits, source.notes.beyond(MISSED, draft.target.notes)
     later = {name: turn async for name, turn, ours in differing if turn > (ours or 0)}
-    lines = {(await commits.get(whole)).line for whole in await forgotten.wholes(draft)} if later else set()
+    lines = {(await commits.get(whole)).line for whole in await revivals.wholes(draft)} if later else set()
     for name, turn in later.items():
         if (await commits.get(_read(name)[0])).line in lines:
             draft.notes.missed[name] = turn

@@ -33,11 +33,11 @@ from hedgerow.engine.history.descent import (
     unless_collected,
 )
 from hedgerow.format.claims import Mask
-from hedgerow.format.note_tree import Test
 from hedgerow.format.notes import REVERTS, STANDING, Standing
 from hedgerow.format.pack import Pointer, StoredCommit
 from hedgerow.format.records import DATE_PRODUCER, ROW_PRODUCER
 from hedgerow.format.states import LIVE, SEEN
+from hedgerow.format.tree import Test
 from hedgerow.util.tasks import map_eagerly
 
 _COMMITS_AT_ONCE = 16

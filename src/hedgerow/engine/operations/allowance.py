@@ -10,7 +10,7 @@ from contextvars import ContextVar
 from functools import cached_property
 from typing import TypeVar
 
-from hedgerow.engine.landing.notices import LONGEST_SECONDS
+from hedgerow.engine.landing.reservation import LONGEST_SECONDS
 from hedgerow.errors import Barred, HedgerowError, OpIdReused, Unavailable
 
 T = TypeVar("T")

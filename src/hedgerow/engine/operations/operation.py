@@ -13,13 +13,13 @@ from hedgerow.api import limits
 from hedgerow.api.access import Permit
 from hedgerow.api.outcomes import Failure, Outcome
 from hedgerow.engine import identity
-from hedgerow.engine.coordination.joining import Run
+from hedgerow.engine.coordination.lease import Run
 from hedgerow.engine.core import Engine
 from hedgerow.engine.data.recall import LANDINGS, Guess
 from hedgerow.engine.data.segment_log import Fence
 from hedgerow.engine.operations import directory
 from hedgerow.engine.operations.allowance import Allowance, TooSlow
-from hedgerow.engine.operations.commit_ids import resolve_commit
+from hedgerow.engine.operations.directory import resolve_commit
 from hedgerow.errors import (
     AlreadyExists,
     Barred,
@@ -36,7 +36,7 @@ from hedgerow.format.claims import I64, POSITION_BITS
 from hedgerow.format.pack import Pointer
 from hedgerow.format.records import OpRecord, Ref, decode, ref_in
 from hedgerow.storage.objects import Absent
-from hedgerow.storage.refs import REIGN, Entry, reign_guard
+from hedgerow.storage.refs import LEADER_TERM, Entry, leader_term_guard
 from hedgerow.util.tasks import abandon
 
 _FINAL_REFUSALS = (AlreadyExists, Conflict, NotFound, NotMerged)
@@ -64,7 +64,7 @@ class Intent(msgspec.Struct, frozen=True):
     is_failover: bool = False
     """Whether the client has sent it before, and got no answer. An earlier try may still be running on another node."""
     ticket: int = 0
-    """The revision that the call's `barred_key` must have for this try to land. See `barring`."""
+    """The revision that the call's `barred_key` must have for this try to land."""
     call: bytes = b""
     """The hash of the request without its data."""
     facts: tuple[str, ...] = ()
@@ -96,9 +96,9 @@ class Attempt(msgspec.Struct, frozen=True):
     """How many tries came before it."""
     lease: str = ""
     """The key of the operation's lease."""
-    reign: int = 0
+    leader_term: int = 0
     """The leader's term, if the refs were read without proof that it still leads. What the attempt publishes must then
-    be guarded by this revision of `REIGN`."""
+    be guarded by this revision of `LEADER_TERM`."""
     archived: asyncio.Future[bytes | None] | None = None
     """For a guess, the op record in the archive."""
     guessed: Sequence[str] = ()
@@ -171,7 +171,7 @@ class Attempt(msgspec.Struct, frozen=True):
         is_free, record = records.recording(intent.op_id, OpRecord(intent.request, outcome), confirmation)
         if {**confirmation, **guards} != {**guards, **confirmation}:
             raise Unread
-        guards = {**guards, **self.fence.guard(), **reign_guard(self.reign), **is_free}
+        guards = {**guards, **self.fence.guard(), **leader_term_guard(self.leader_term), **is_free}
         if not (revision := await self.engine.refs.commit(guards, {**changes, **record})):
             raise Stale
         for name in self.entries:
@@ -235,7 +235,7 @@ async def _attempts(
                 archived = engine.lookups.start(engine.read_archive, key, guess.archived)
             run.before_attempt(guess.fence.epoch, None)
             marked = _admitted(engine, intent, guess.entries)
-            about = run.lease_key, guess.reign, archived, guess.names
+            about = run.lease_key, guess.leader_term, archived, guess.names
             return await work(Attempt(engine, marked, guess.fence, guess.entries, 0, *about))
     except Stale:
         earlier = 1
@@ -254,8 +254,8 @@ async def _guess_fork(engine: Engine, name: str, source: str) -> Guess | None:
     If the name is taken, the transaction's guard finds that. A name that is in none of the epoch's tables cannot move
     from the metadata store into one while the fence holds.
     """
-    keys = records.REF + source, records.HEAD_PACK + source, REIGN, *LANDINGS
-    epoch, fence, (entry, pack, reign, *landings), _ = await engine.read_with_epoch(keys, ())
+    keys = records.REF + source, records.HEAD_PACK + source, LEADER_TERM, *LANDINGS
+    epoch, fence, (entry, pack, leader_term, *landings), _ = await engine.read_with_epoch(keys, ())
     try:
         is_parked = epoch.parked and await engine.tables.get(epoch.parked, records.REF + name)
     except Unavailable:  # The tables may have been replaced.
@@ -264,9 +264,15 @@ async def _guess_fork(engine: Engine, name: str, source: str) -> Guess | None:
         return None
     engine.recall.saw({source: entry})
     engine.recall.saw_landings(dict(zip(LANDINGS, landings, strict=True)))
-    if reign:
+    if leader_term:
         engine.commits.offer(ref.head, pack and pack.value)
-    return Guess(fence, epoch.archived, {name: None, source: entry}, (name,), reign.revision if reign else 0)
+    return Guess(
+        fence,
+        epoch.archived,
+        {name: None, source: entry},
+        (name,),
+        leader_term.revision if leader_term else 0,
+    )
 
 
 async def _attempts_on_reads(
@@ -276,7 +282,7 @@ async def _attempts_on_reads(
     allowance, first = Allowance(), earlier
     while earlier < _MAX_ATTEMPTS:
         others = [run.key, intent.barred_key, *LANDINGS]
-        others += [] if earlier > first else [REIGN, *(records.HEAD_PACK + n for n in names)]
+        others += [] if earlier > first else [LEADER_TERM, *(records.HEAD_PACK + n for n in names)]
         fence, found, (leased, barred, removal, write, *quick), (stored,) = await directory.read(
             engine, names, others, [records.OP + intent.op_id]
         )
@@ -292,14 +298,14 @@ async def _attempts_on_reads(
         for name, brought in zip(names, quick[1:], strict=False):
             if quick[0] and (ref := ref_in(found[name])):
                 engine.commits.offer(ref.head, brought and brought.value)
-        reign = quick[0].revision if quick and quick[0] else 0
+        leader_term = quick[0].revision if quick and quick[0] else 0
         try:
             marked = _admitted(engine, intent, found)
             if not run.before_attempt(fence.epoch, leased):
                 await run.follow(leased)
                 continue
             if (entries := await directory.unpark(engine, fence, found)) is not None:
-                about = run.lease_key, reign, None, (), allowance, time.monotonic()
+                about = run.lease_key, leader_term, None, (), allowance, time.monotonic()
                 attempt = Attempt(engine, marked, fence, entries, earlier, *about)
                 try:
                     return await work(attempt)
@@ -311,7 +317,7 @@ async def _attempts_on_reads(
             await engine.errands.before_retry(engine.refs)
         # These refusals are not recorded, but they too rest on the read, which may have been stale.
         except (InvalidInput, Unauthorized):
-            if not reign or await engine.refs.commit(reign_guard(reign), {}):
+            if not leader_term or await engine.refs.commit(leader_term_guard(leader_term), {}):
                 raise
         earlier += 1
     raise Unavailable(f"other writers overtook the operation {_MAX_ATTEMPTS} times")
@@ -353,3 +359,25 @@ async def writers(engine: Engine, addresses: I64) -> list[Outcome | None]:
     found = {n: decode(each, type=OpRecord) for n, each in zip(segments, stored, strict=True) if each}
     commits = {number: record.outcome for number, record in found.items() if number in record.segments}
     return [commits.get(number) for number in numbers[inverse].tolist()]
+
+
+# ------------------------------------------------------------------------------------------------------------
+# Barring the tries of a call that are under way, so that a refusal is final and the op id stays free.
+#
+# Every try has a *ticket*, at first 0, and lands only if that is the revision of its call's `BARRED` key. A try with
+# another ticket is told the right one. If its client still waits for it, the client sends it again at once. A try that
+# was given up is not sent again, and so never lands.
+#
+# A *call* is a request without its data, since refused data may have no hash.
+
+
+async def bar(engine: Engine, op_id: str, ref: str | None, call: bytes) -> int | None:
+    """The new ticket, or None if the op id has an outcome."""
+    limits.check_name("the op id", op_id)
+    while True:
+        fence, _, (stored,) = await engine.read([], [records.OP + op_id])
+        if stored is not None:
+            return None
+        guards = {records.OP + op_id: 0, **fence.guard()}
+        if ticket := await engine.refs.commit(guards, {records.barred_key(op_id, ref, call): b""}):
+            return ticket

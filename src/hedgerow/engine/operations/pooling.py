@@ -9,7 +9,7 @@ from math import inf
 from typing import TypeAlias
 
 from hedgerow.engine.core import Engine
-from hedgerow.storage.refs import BULK_KEYS, REIGN, Entry, Guard, Refs
+from hedgerow.storage.refs import BULK_KEYS, LEADER_TERM, Entry, Guard, Refs
 from hedgerow.util.tasks import Batcher, Waiting, map_limited
 
 AT_ONCE = 250
@@ -41,14 +41,16 @@ class PooledRefs:
         return await self._commits.submit((guards, changes))
 
     async def _get_all(self, waiting: list[_Get]) -> None:
-        """One caller's keys stay together, since they must be of one instant. `REIGN` may make only its own stale."""
+        """One caller's keys stay together, since they must be of one instant. `LEADER_TERM` may make only its own
+        stale.
+        """
         groups: list[tuple[dict[str, None], list[_Get]]] = []
-        for each in sorted(waiting, key=lambda each: REIGN in each.item):
+        for each in sorted(waiting, key=lambda each: LEADER_TERM in each.item):
             last = groups[-1][0] if groups else None
             if (
                 last is None
                 or len(last) + len(each.item) > BULK_KEYS
-                or (REIGN in last) != (REIGN in each.item)
+                or (LEADER_TERM in last) != (LEADER_TERM in each.item)
             ):
                 groups.append(({}, []))
             groups[-1][0].update(dict.fromkeys(each.item))

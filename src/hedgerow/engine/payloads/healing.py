@@ -1,10 +1,6 @@
-"""An import promises its audio, also for rows that the branch has already. Those name their parts for good.
+"""Replacing lost audio by an intact copy that an import, a merge or a revert has at hand."""
 
-So a part that has lost every copy is made again, bit for bit, from the chunks that the import brought.
-The index says which chunks it had, unless it was lost before the index came by. Then only the rows that name it do.
-"""
-
-from collections.abc import Iterable, Mapping, Sequence
+from collections.abc import AsyncIterator, Iterable, Mapping, Sequence
 from contextlib import suppress
 from typing import NamedTuple
 
@@ -18,15 +14,22 @@ from hedgerow.engine.graph.version import Version
 from hedgerow.engine.payloads import parts
 from hedgerow.engine.payloads.parts import PARTS_AT_ONCE, Held, Unsound
 from hedgerow.errors import InvalidInput, Unavailable
-from hedgerow.format import payloads
-from hedgerow.format.claims import POSITION_BITS, Claims, distinct
+from hedgerow.format import payloads, segment
+from hedgerow.format.claims import I64, POSITION_BITS, Claims, distinct, grouped
 from hedgerow.format.payloads import APART, KEY_BYTES
 from hedgerow.format.segment import Segment
 from hedgerow.storage import naming
-from hedgerow.storage.cold import putting_cold
+from hedgerow.storage.copies import secure
 from hedgerow.storage.objects import Bytes, Span, epoch_of
-from hedgerow.storage.securing import secure
+from hedgerow.storage.urgency import putting_cold
 from hedgerow.util.tasks import map_limited, offload
+
+# ------------------------------------------------------------------------------------------------------------
+# Rebuilding lost parts during an import. An import promises that its audio can be read, also for the rows that
+# the branch has already, and those rows can never name other parts.
+#
+# So a part that has lost every copy is made again, bit for bit, from the chunks that the import brought.
+# The index says which chunks it had, unless it was lost before the index came by. Then only the rows that name it do.
 
 _ROWS_AN_ID = 8
 """Of the rows that have the ids of an import on any branch, it reads this many times as many, the newest."""
@@ -145,3 +148,47 @@ async def _patched(
             data[offset : offset + len(chunk)] = chunk
         return data
     return None
+
+
+# ------------------------------------------------------------------------------------------------------------
+# Choosing the intact copy in a merge or revert, which must not give up intact audio for a lost copy of it.
+#
+# Rows with the same audio nearly always name the same parts. Where two do not, both are verified. If the row that wins
+# names a lost copy, that row is stored again with the places of the other. No ruling changes, since a row's name
+# does not cover where its audio lies.
+
+
+async def lost_of_pairs(engine: Engine, ours: I64, theirs: I64) -> I64:
+    """Of each pair of rows, the one that has no good copy of audio which the other has, or 0."""
+    found, pairs = np.zeros_like(ours), np.stack([ours, theirs])
+    if not len(at := np.flatnonzero(pairs.all(axis=0) & (ours != theirs))):
+        return found
+    numbers = pairs[:, at] >> POSITION_BITS
+    entries = await engine.segments.entries(distinct(numbers.ravel()).tolist())
+    at = at[np.isin(numbers, [number for number, entry in entries.items() if entry.parts]).all(axis=0)]
+    sides = [(await _aparts(engine, side)).to_pylist() for side in pairs[:, at]] if len(at) else ([], [])
+    objects = {
+        index: [{name.hex() for _, name, *_ in payloads.places(apart)} for apart in (one, other)]
+        for index, one, other in zip(at.tolist(), *sides, strict=True)
+        if one and other and one != other and one[:KEY_BYTES] == other[:KEY_BYTES]
+        if not (payloads.is_link(one) or payloads.is_link(other))  # Those meet in `drafting.absorbing`.
+    }
+    unsound = await secure(engine.objects, {name for pair in objects.values() for name in pair[0] | pair[1]})
+    for index, pair in objects.items():
+        is_lost = [not names.isdisjoint(unsound) for names in pair]
+        if is_lost.count(True) == 1:
+            found[index] = pairs[is_lost.index(True), index]
+    return found
+
+
+async def mended(engine: Engine, rows: I64, intact: I64) -> AsyncIterator[tuple[I64, pa.Table]]:
+    """These rows with the audio of the others, a segment's worth at a time, with their indexes."""
+    for _, group in grouped(rows >> POSITION_BITS):  # So that none gains another's columns.
+        async for at, columns in layouts.read(engine.segments, rows[group]):
+            whole = pa.table(columns | {APART: await _aparts(engine, intact[group[at]])})
+            for part in await offload(whole.nbytes, segment.cut, whole):
+                yield group[at[part]], whole[part]
+
+
+async def _aparts(engine: Engine, rows: I64) -> pa.Array:
+    return (await engine.segments.take(rows, {APART: pa.binary()}))[APART]

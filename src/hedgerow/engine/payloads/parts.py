@@ -21,10 +21,10 @@ from hedgerow.format import payloads, records, segment
 from hedgerow.format.claims import POSITION_BITS, POSITION_MASK, Claims, claim_ids, distinct
 from hedgerow.format.records import PART_PRODUCER, decode
 from hedgerow.format.segment import Segment
-from hedgerow.storage.cold import putting_cold
+from hedgerow.storage.copies import secure
 from hedgerow.storage.objects import Bytes
 from hedgerow.storage.refs import BULK_KEYS, Entry
-from hedgerow.storage.securing import secure
+from hedgerow.storage.urgency import putting_cold
 from hedgerow.util.tasks import offload
 
 PARTS_AT_ONCE = 4

@@ -19,8 +19,7 @@ from hedgerow.engine.payloads.parts import PARTS_AT_ONCE, Held
 from hedgerow.errors import InvalidInput, Unavailable
 from hedgerow.format import keyed_rows, payloads, records
 from hedgerow.format.keyed_rows import Promise
-from hedgerow.format.links import Link
-from hedgerow.format.payloads import APART, KEY_BYTES
+from hedgerow.format.payloads import APART, KEY_BYTES, Link
 from hedgerow.format.records import encode
 from hedgerow.storage.objects import Bytes
 from hedgerow.util.tasks import map_limited, offload

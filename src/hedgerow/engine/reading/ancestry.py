@@ -30,7 +30,7 @@ Test: TypeAlias = Callable[[Pointer], Awaitable[bool]]
 """Once true of a commit, it is true of all that follow it, at least up to a subset."""
 
 
-class Turn(NamedTuple):
+class HeldChange(NamedTuple):
     """A commit, and which of some addresses it and its first parent hold."""
 
     commit: Commit
@@ -161,7 +161,7 @@ async def origin(commits: Commits, head: Pointer, passes: Test) -> Pointer:
         head = sources[0]
 
 
-async def turns(commits: Commits, head: Pointer, addresses: I64) -> AsyncIterator[Turn]:
+async def held_changes(commits: Commits, head: Pointer, addresses: I64) -> AsyncIterator[HeldChange]:
     """Along first parents, the subsets, and the commits that changed which of a sample's addresses are held.
 
     Only a subset can take those back to what they were, since any other change adds a row or revision.
@@ -179,7 +179,7 @@ async def turns(commits: Commits, head: Pointer, addresses: I64) -> AsyncIterato
         if not commit.parents:
             return
         before = await held_by(head := commit.parents[0])
-        yield Turn(commit, held, before)
+        yield HeldChange(commit, held, before)
         held = before
 
 

@@ -22,8 +22,8 @@ from hedgerow.format import records
 from hedgerow.format.bundle import Bundle, BundleList, Entries, Part, encode_part, parts_of
 from hedgerow.format.claims import claimed_addresses
 from hedgerow.format.segment import Segment
+from hedgerow.storage.gathering import Prefetched
 from hedgerow.storage.objects import Lost, Objects
-from hedgerow.storage.prefetched import Prefetched
 from hedgerow.util.sorting import ascending_order
 from hedgerow.util.tasks import map_eagerly, spawn
 

@@ -15,8 +15,7 @@ from hedgerow.engine.core import Engine
 from hedgerow.engine.graph.version import Version
 from hedgerow.engine.rules import rulings, stored_cells
 from hedgerow.engine.rules.merge_rules import EMPTY, NAME_BYTES, Cell, Namer, are_equal
-from hedgerow.engine.rules.rulings import Step
-from hedgerow.engine.rules.shapes import Input
+from hedgerow.engine.rules.rulings import Input, Step
 from hedgerow.format.claims import I64, Claims, Mask, claim_ids
 from hedgerow.util.tasks import offload
 
@@ -162,3 +161,15 @@ async def _ask(cells: list[Step], contents: pa.Array, or_successor: bool) -> Mas
         len(at) * rulings.WORK_BYTES, rulings.for_each, work, cells, offers, at, len(at)
     )
     return answers.astype(bool)
+
+
+# ------------------------------------------------------------------------------------------------------------
+# The value names of rows' payloads, which are known even if a large payload's bytes are lost.
+
+
+async def of(engine: Engine, version: Version, ids: pa.Array) -> pa.Table:
+    matches = await lookup.probe(engine, version, claim_ids(engine.store.secret, ids))
+    rows = (await lookup.find(version, matches, len(ids))).rows
+    _, names = await row_revisions.names_at(engine.segments, rows[rows != 0], with_places=False)
+    found = pa.table({"id": ids.filter(rows != 0), "name": names.cast(pa.binary())})
+    return found.filter(pc.field("name") != row_revisions.NO_PAYLOAD)

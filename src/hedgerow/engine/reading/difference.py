@@ -15,7 +15,7 @@ from hedgerow.api.differences import DIFF_SCHEMA, MAX_CELLS, Part
 from hedgerow.api.limits import is_key_column
 from hedgerow.engine.cells import lookup
 from hedgerow.engine.core import Engine
-from hedgerow.engine.data import comparing, layouts
+from hedgerow.engine.data import layouts
 from hedgerow.engine.data.rowset import ranges
 from hedgerow.engine.graph.version import Version
 from hedgerow.engine.reading import reads
@@ -25,8 +25,7 @@ from hedgerow.format.claims import I64, POSITION_BITS, Claims, Mask, claimed_add
 from hedgerow.format.payloads import APART
 from hedgerow.format.records import ROW_PRODUCER
 from hedgerow.format.segment import Segment
-from hedgerow.util.pace import pace
-from hedgerow.util.tasks import map_eagerly, map_limited
+from hedgerow.util.tasks import map_eagerly, map_limited, pace
 
 _KEYS_A_PART = 4
 _BYTES_A_CELL = 4096
@@ -184,9 +183,7 @@ class _Side(NamedTuple):
         self, rows: I64, here: I64, there: I64, producer: str | None, key: str | None
     ) -> pa.RecordBatch:
         """The differences between what is stored at two addresses for each row. Address 0 is absent."""
-        at = np.flatnonzero(
-            await comparing.differ(self.engine.segments, here, there, key and [key], bool(key))
-        )
+        at = np.flatnonzero(await layouts.differ(self.engine.segments, here, there, key and [key], bool(key)))
         kinds = ["changed", "added", "removed"] if self.is_new else ["changed", "removed", "added"]
         changes = pa.array(kinds).take((there[at] == 0) + 2 * (here[at] == 0))
         owner = [pa.repeat(pa.scalar(text, pa.string()), len(at)) for text in (producer, key)]

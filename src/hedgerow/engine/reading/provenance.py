@@ -1,6 +1,8 @@
-"""Which commits gave a sample its row and its values. The index finds them, so the log of commits is not walked."""
+"""The history of samples: the rows that an id has had, and which commits gave it its row and its values."""
 
+import json
 from collections.abc import AsyncIterator, Sequence
+from contextlib import suppress
 from datetime import datetime
 from typing import NamedTuple
 
@@ -14,17 +16,32 @@ from hedgerow.engine.cells import lookup, row_revisions, staleness, value_revisi
 from hedgerow.engine.cells.lookup import Found
 from hedgerow.engine.cells.row_revisions import Anchors
 from hedgerow.engine.core import Engine
+from hedgerow.engine.data import layouts
 from hedgerow.engine.graph.commits import Commits
 from hedgerow.engine.graph.version import Version
-from hedgerow.engine.operations.commit_ids import is_collected
+from hedgerow.engine.operations.directory import is_collected
 from hedgerow.engine.operations.intake import checked_ids
 from hedgerow.engine.operations.operation import writers
-from hedgerow.engine.reading.ancestry import earliest, entrance, knows, turns
+from hedgerow.engine.reading.ancestry import earliest, entrance, held_changes, knows
+from hedgerow.errors import NotFound
 from hedgerow.format import records
-from hedgerow.format.claims import I64, POSITION_BITS, Claims, Mask, Matches, claim_addresses, claim_ids
+from hedgerow.format.claims import (
+    I64,
+    POSITION_BITS,
+    Claims,
+    Mask,
+    Matches,
+    claim_addresses,
+    claim_ids,
+    distinct,
+)
 from hedgerow.format.pack import Pointer
 from hedgerow.format.segment import AGAIN_PRODUCER
-from hedgerow.util.pace import pace
+from hedgerow.util.tasks import pace
+from hedgerow.values import as_objects
+
+# ------------------------------------------------------------------------------------------------------------
+# Which commits gave a sample its row and its values. The index finds them, so the log of commits is not walked.
 
 
 class _Cell(NamedTuple):
@@ -282,7 +299,7 @@ async def earlier_commits(commits: Commits, head: Pointer, addresses: I64) -> As
     """The commits by which a sample came to the head, and their parents. They know what a subset has forgotten."""
     heads, met = [head], set[Pointer]()
     while heads:
-        async for commit, _, _ in turns(commits, heads.pop(), addresses):
+        async for commit, _, _ in held_changes(commits, heads.pop(), addresses):
             if commit.id in met:
                 break
             met.add(commit.id)
@@ -303,3 +320,59 @@ def _same(one: _Write, other: _Write) -> bool:
     if one.content is None or other.content is None:
         return one.content is other.content
     return not values.differ(one.content, other.content, are_attached=True)[0]
+
+
+# ------------------------------------------------------------------------------------------------------------
+# Every row that some ids have had, so that an export or a copy can tell whether a cut's words ever changed.
+
+_MESSAGE_CHARACTERS = 3600  # all of a copy's
+
+
+async def past_rows(
+    engine: Engine, versions: Sequence[Version], ids: pa.Array, names: Sequence[str]
+) -> pa.Table:
+    """Any versions after the first are the sources of the subsets that it comes from."""
+    claims, known, unknown = claim_ids(engine.store.secret, ids), [], []
+    for version in versions:
+        stored = await _rows_among(
+            engine, (await lookup.probe_past(engine, version, claims)).spread().addresses
+        )
+        known.append(stored[is_known := await knows(version, stored)])
+        unknown.append(stored[~is_known])
+    rows = distinct(np.concatenate(known))
+    rows = await _with_replaced(engine, rows, np.setdiff1d(np.concatenate(unknown), rows))
+    texts = {name: np.full(len(rows), None, object) for name in names}
+    async for group, found in layouts.read(engine.segments, rows, names):
+        for name, column in found.items():
+            if name in texts and column.type in (pa.string(), pa.large_string()):
+                texts[name][group] = column.to_numpy(zero_copy_only=False)
+            elif name in texts:
+                texts[name][group] = [
+                    None if cell is None else json.dumps(cell, default=str) for cell in as_objects(column)
+                ]
+    messages = [
+        each.message[:_MESSAGE_CHARACTERS] if isinstance(each, Commit) else None
+        for each in await writers(engine, rows)
+    ]
+    columns = [pa.array(each, pa.string()) for each in (messages, *texts.values())]
+    return pa.table([await lookup.ids_at(engine, rows), *columns], ["id", "message", *texts])
+
+
+async def _rows_among(engine: Engine, stored: I64) -> I64:
+    entries = await engine.log.get(distinct(stored >> POSITION_BITS).tolist())
+    return stored[np.isin(stored >> POSITION_BITS, [n for n, it in entries.items() if it.producer is None])]
+
+
+async def _with_replaced(engine: Engine, rows: I64, others: I64) -> I64:
+    """The merge of a subset brings a row without those that it replaced. The commit that wrote it knows them."""
+    asked = rows
+    while len(others) and len(asked := asked[asked >> POSITION_BITS > others.min() >> POSITION_BITS]):
+        is_known = np.zeros(len(others), bool)
+        for commit in {each.id for each in await writers(engine, asked) if isinstance(each, Commit)}:
+            with suppress(
+                NotFound
+            ):  # Before format 5, a revert could bring the row of a branch that has gone.
+                is_known |= await knows(await engine.commits.version(commit), others)
+        asked, others = others[is_known], others[~is_known]
+        rows = np.union1d(rows, asked)
+    return rows

@@ -15,7 +15,7 @@ from hedgerow.engine.data.rowset import RowSet, Runs, ranges
 from hedgerow.engine.graph.version import Version
 from hedgerow.engine.links import absorbed
 from hedgerow.engine.operations.intake import checked_ids
-from hedgerow.engine.reading import dense_keys, selection
+from hedgerow.engine.reading import selection
 from hedgerow.engine.reading.scan_order import addresses_at, leaves
 from hedgerow.engine.reading.selection import select
 from hedgerow.errors import InvalidInput, Unavailable
@@ -107,7 +107,7 @@ async def read(
     starts, stops = await ranges_of(version, wanted)
     counts, row_types = stops - starts, selection.row_types(schema)
     rows = RowSet.spanning(starts, stops) if len(row_types) < len(schema) else None
-    dense, others = ({}, schema) if rows is None else await dense_keys.divide(engine, version, schema, rows)
+    dense, others = ({}, schema) if rows is None else await selection.divide(engine, version, schema, rows)
     keys = [] if rows is None else await selection.find_keys(engine, version, others, rows)
     await selection.check_size(engine, schema, keys, starts, counts)
     ends = counts.cumsum()
@@ -116,7 +116,7 @@ async def read(
     )
     if rows is not None:
         found |= await selection.read_keys(engine, keys, rows, bundled=True)
-        found |= await dense_keys.read(engine, version, dense, rows)
+        found |= await selection.read(engine, version, dense, rows)
     return selection.as_table(found, schema)
 
 

@@ -8,11 +8,9 @@ import pyarrow as pa
 from hedgerow.engine.cells import lookup
 from hedgerow.engine.core import Engine
 from hedgerow.engine.graph.version import Version
-from hedgerow.format import recordings
 from hedgerow.format.claims import I64, among, distinct
-from hedgerow.format.segment import addresses_of
-from hedgerow.util.pace import pace
-from hedgerow.util.tasks import offload
+from hedgerow.format.segment import RECORDING_HASH, addresses_of, parts_of_recordings
+from hedgerow.util.tasks import offload, pace
 
 PAGE_SEGMENTS = 1 << 16
 PAGE_ROWS = 1 << 17
@@ -26,8 +24,8 @@ async def page(engine: Engine, version: Version, wanted: I64, after: int) -> tup
     async for numbers in _with_parts(engine, version, after):
         entries = await engine.segments.entries(numbers.tolist())
         lists = [entries[number].recordings for number in numbers.tolist()]
-        owners = np.repeat(numbers, [len(each or b"") // recordings.HASH.itemsize for each in lists])
-        named = np.frombuffer(b"".join(filter(None, lists)), recordings.HASH).astype(np.int64)
+        owners = np.repeat(numbers, [len(each or b"") // RECORDING_HASH.itemsize for each in lists])
+        named = np.frombuffer(b"".join(filter(None, lists)), RECORDING_HASH).astype(np.int64)
         unlisted = numbers[[each is None for each in lists]]
         for number in distinct(np.append(owners[among(named, wanted)], unlisted)).tolist():
             segment = entries[number]
@@ -42,7 +40,7 @@ async def page(engine: Engine, version: Version, wanted: I64, after: int) -> tup
     if not sum(map(len, rows)):
         return last, pa.array([], pa.string())
     ids = await lookup.ids_at(engine, np.concatenate(rows))
-    return last, await offload(ids.nbytes, recordings.parts_of, ids, wanted)
+    return last, await offload(ids.nbytes, parts_of_recordings, ids, wanted)
 
 
 async def _with_parts(engine: Engine, version: Version, after: int) -> AsyncIterator[I64]:

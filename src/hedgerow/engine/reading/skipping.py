@@ -13,7 +13,7 @@ from blake3 import blake3
 from xxhash import xxh32_intdigest
 
 from hedgerow import values
-from hedgerow.engine.coordination import turns
+from hedgerow.engine.coordination import scheduling
 from hedgerow.engine.coordination.answers import Part
 from hedgerow.engine.core import Engine
 from hedgerow.engine.graph.version import Version
@@ -127,7 +127,7 @@ class _Column:
         known = _joined([known.filter(is_used), known.filter(~is_used)[-_OTHERS_A_PART:], *made])
         data = known.serialize().to_pybytes()
         await engine.answers.post(self._question, number, Part(xxh32_intdigest(data), data))
-        await turns.step()
+        await scheduling.step()
         return known
 
     async def _summarize(self, name: int, segments: dict[int, Segment]) -> pa.RecordBatch:

@@ -150,7 +150,7 @@ EMPTY = Cell({}, {}, frozenset())
 
 
 def name_of(content: bytes, *sets: Collection[bytes]) -> bytes:
-    """`shapes` relies on this being all that the rules do with names, besides comparing them."""
+    """`run_by_shape` relies on this being all that the rules do with names, besides comparing them."""
     return digest(b"".join([content, *chain.from_iterable(map(sorted, sets))]))
 
 

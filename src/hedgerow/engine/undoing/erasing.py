@@ -17,16 +17,13 @@ import pyarrow as pa
 from hedgerow import values
 from hedgerow.engine.cells import lookup, value_revisions
 from hedgerow.engine.data.rowset import RowSet
-from hedgerow.engine.drafting import patches
 from hedgerow.engine.drafting.draft import Draft
-from hedgerow.engine.drafting.keys import together
-from hedgerow.engine.drafting.patches import Patch
+from hedgerow.engine.drafting.keys import Patch, store_patches, together
 from hedgerow.engine.graph.version import Version
 from hedgerow.format.claims import I64, POSITION_BITS, Claims, Mask, run_starts
 from hedgerow.format.segment import LINK, MAX_ROWS, Segment
 from hedgerow.format.states import LIVE, MASKED, SEEN, is_unrivalled
-from hedgerow.util.pace import pace
-from hedgerow.util.tasks import map_limited
+from hedgerow.util.tasks import map_limited, pace
 
 _GROUPS_A_BATCH = 16
 _BATCHES_AT_ONCE = 2
@@ -171,7 +168,7 @@ class Eraser(NamedTuple):
                 stored[run_starts(stored >> POSITION_BITS)],
             )
             made = [Patch(key, rows, {key: absent, key + LINK: links}, True, overlaid) for key in keys]
-            await patches.store(draft, producer, made)
+            await store_patches(draft, producer, made)
 
 
 async def _without_whole(versions: Iterable[Version], words: I64) -> list[Version]:

@@ -16,13 +16,13 @@ from hedgerow.engine.cells import lookup, namesakes, row_revisions, value_revisi
 from hedgerow.engine.cells.lookup import Found
 from hedgerow.engine.cells.value_revisions import Revisions
 from hedgerow.engine.drafting import (
+    cell_sets,
     column_types,
     extensions,
     keys,
     measures,
     moves,
     rows,
-    tracing,
     withdrawing,
 )
 from hedgerow.engine.drafting.cell_sets import RowCells, ValueCells
@@ -37,8 +37,8 @@ from hedgerow.engine.reading.passing import Passing, rows_at
 from hedgerow.engine.rules.rulings import are_equal
 from hedgerow.engine.undoing import erasing, whole_commits
 from hedgerow.errors import InvalidInput, NotFound
+from hedgerow.format.change import MOST_RANGES, Detached
 from hedgerow.format.claims import I64, POSITION_BITS, Claims, Mask, among, claim_ids, distinct
-from hedgerow.format.detaches import MOST_RANGES, Detached
 from hedgerow.format.pack import StoredCommit
 from hedgerow.format.records import ROW_PRODUCER
 from hedgerow.format.segment import MAX_ROWS, Segment, addresses_of
@@ -330,7 +330,7 @@ class _Revert:
         at = np.flatnonzero(
             undone & are_equal(*names[1:]) & (now != 0) & (found[1].revisions != found[2].revisions)
         )
-        at = await tracing.rewritten(draft.attempt, RowCells(engine, claims), draft.target, self._after, at)
+        at = await cell_sets.rewritten(draft.attempt, RowCells(engine, claims), draft.target, self._after, at)
         undone[at], refused[at] = False, True
         self._refuse_rows(addresses[refused], now[refused], before[refused], "changed")
         sides = Rows(self._before, found[0]), Rows(self._after, found[1])
@@ -406,8 +406,8 @@ class _Revert:
     async def _changed_back(self, cells: ValueCells, at: I64, are_removals: bool) -> I64:
         """Of values that are as the commit left them, those that later commits have changed and made so again."""
         if are_removals:
-            return await tracing.removed_again(cells, self._draft.target, self._after, at)
-        return await tracing.rewritten(self._draft.attempt, cells, self._draft.target, self._after, at)
+            return await cell_sets.removed_again(cells, self._draft.target, self._after, at)
+        return await cell_sets.rewritten(self._draft.attempt, cells, self._draft.target, self._after, at)
 
     async def _refuse(
         self, producer: str, key: str, anchors: I64, ours: I64, theirs: I64, refused: Mask

@@ -1,4 +1,5 @@
-"""A revert needs its whole commit: the branch must have had each row and value that it changed, as it left them.
+"""The check that a branch has the whole commit that it is asked to revert. It must have had each row and value
+that the commit changed, as the commit left them.
 
 Otherwise a later merge could bring the rest, as if nothing was undone. How the branch came by them does not matter, and
 what it has had it never loses, so the answer holds at any later head.

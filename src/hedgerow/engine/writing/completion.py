@@ -17,9 +17,10 @@ from hedgerow.engine.cells import lookup
 from hedgerow.engine.core import Engine
 from hedgerow.engine.data import layouts
 from hedgerow.engine.data.segments import Types
-from hedgerow.engine.drafting import extensions, forgotten, tracing
+from hedgerow.engine.drafting import cell_sets, extensions, revivals
 from hedgerow.engine.drafting.cell_sets import RowCells
 from hedgerow.engine.drafting.draft import Draft
+from hedgerow.errors import InvalidInput
 from hedgerow.format import payloads, segment
 from hedgerow.format.claims import I64, POSITION_BITS, Claims, distinct, grouped, run_starts
 from hedgerow.format.payloads import APART
@@ -134,10 +135,48 @@ async def starting_rows(draft: Draft, claims: Claims, restores: bool) -> I64:
     ours = await cells.look_up(draft.target, np.arange(len(claims.keys)))
     rows = ours.rows.copy()
     if restores:
-        past = await forgotten.recall(draft, claims, ours, rows == 0)
+        past = await revivals.recall(draft, claims, ours, rows == 0)
         for version, at in (
             (draft.target, np.flatnonzero((rows == 0) & (ours.revisions != 0))),
             *past.recalled,
         ):
-            rows[at] = (await tracing.taken(draft.attempt, cells, version, at)).found.rows[at]
+            rows[at] = (await cell_sets.taken(draft.attempt, cells, version, at)).found.rows[at]
     return rows
+
+
+# ------------------------------------------------------------------------------------------------------------
+# Completing a correction whose lines each omit different columns. The omitted cells are taken from the rows
+# that the lines replace.
+
+
+async def completed_lines(
+    draft: Draft, given: pa.Table, claims: Claims, omitted: pa.Table, restores: bool
+) -> AsyncIterator[tuple[pa.Table, Claims]]:
+    """As `completion.completed`. `omitted` has a column of flags for each column that some rows omit."""
+    segments, starts = draft.engine.segments, await starting_rows(draft, claims, restores)
+    for part in await layouts.parts(segments, [starts]):
+        rows, flags, stored = given.take(part), omitted.take(part), starts[part]
+        for name in flags.column_names:
+            kept = np.flatnonzero(flags[name].to_numpy() & (stored != 0))
+            pieces, order = [values.canonical(rows[name])], np.arange(len(rows))
+            async for at, found in layouts.read(segments, stored[kept], [name], widens=False):
+                if name in found and found[name].null_count < len(at):
+                    await extensions.of_rows(draft, stored[kept[at]], {name: found[name].type})
+                    order[kept[at]] = sum(map(len, pieces)) + np.arange(len(at))
+                    pieces.append(found[name])
+            rows = rows.set_column(rows.column_names.index(name), name, _joined(name, pieces).take(order))
+        rows = pa.table({name: values.canonical(rows[name]) for name in rows.column_names})
+        for cut in await offload(rows.nbytes, segment.cut, rows):
+            async for each in completed(draft, rows[cut], claims.take(part[cut]), restores):
+                yield each
+
+
+def _joined(name: str, pieces: list[pa.Array]) -> pa.Array:
+    widest = pa.null()
+    for piece in pieces:
+        if (wider := values.unify(widest, piece.type)) is None:
+            raise InvalidInput(
+                f"the column {name!r} is {widest}, but a row that omits it has it as {piece.type}"
+            )
+        widest = wider
+    return pa.concat_arrays([values.canonical(piece, widest) for piece in pieces])

@@ -1,4 +1,6 @@
-"""Computed values that undoing or replacing has overtaken between the reading of their rows and their arrival."""
+"""Finding the computed values that are out of date when they arrive, because their rows were undone or replaced
+after the worker had read them.
+"""
 
 from collections.abc import Sequence
 from dataclasses import dataclass
@@ -13,7 +15,7 @@ from hedgerow.engine.data import layouts
 from hedgerow.engine.drafting.draft import Draft
 from hedgerow.engine.graph.version import Version
 from hedgerow.engine.notes import merge_notes
-from hedgerow.engine.operations.commit_ids import resolve_commit
+from hedgerow.engine.operations.directory import resolve_commit
 from hedgerow.engine.operations.intake import Intake
 from hedgerow.format import restrictions
 from hedgerow.format.claims import I64, POSITION_BITS, Mask, distinct

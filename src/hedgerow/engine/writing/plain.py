@@ -11,11 +11,10 @@ from typing import NamedTuple
 from hedgerow.api.outcomes import Commit
 from hedgerow.engine.drafting import staging
 from hedgerow.engine.drafting.draft import holding, proposal_of
-from hedgerow.engine.drafting.landing_order import LandingOrder
-from hedgerow.engine.drafting.staging import Staged
+from hedgerow.engine.drafting.staging import LandingOrder, Staged
 from hedgerow.engine.graph.version import Version
 from hedgerow.engine.landing import batch
-from hedgerow.engine.landing.notices import RESERVED
+from hedgerow.engine.landing.reservation import RESERVED
 from hedgerow.engine.operations.operation import Attempt
 from hedgerow.format import records
 from hedgerow.format.change import Change, Counts, Plan, Premises, attaches_of

@@ -60,7 +60,7 @@ static inline u32 slot_of(u64 key) { return key >> (64 - SLOT_BITS); }
 
 /* The word of a value's key, counted from its producer's seed. A producer's words nearly always lie in one *region*. */
 static inline u64 word_of(u64 key) { return scramble(key << SLOT_BITS | slot_of(key), UNMIX); }
-#define REGION_BITS 50 /* As in ../unions.py. */
+#define REGION_BITS 50 /* As in ../guides.py. */
 
 typedef struct { u64 key, detail, address; } Claim;
 typedef struct { u64 key, detail, position; } Query;

@@ -1,29 +1,5 @@
 """The handlers of requests. Importing this package registers them all."""
 
-from hedgerow.service.handlers import (
-    backups,
-    changes,
-    collection,
-    enrich,
-    imports,
-    links,
-    operations,
-    questions,
-    reading,
-    tokens,
-    usage,
-)
+from hedgerow.service.handlers import enrich, imports, maintenance, operations, questions, reading, tokens
 
-__all__ = [
-    "backups",
-    "changes",
-    "collection",
-    "enrich",
-    "imports",
-    "links",
-    "operations",
-    "questions",
-    "reading",
-    "tokens",
-    "usage",
-]
+__all__ = ["enrich", "imports", "maintenance", "operations", "questions", "reading", "tokens"]

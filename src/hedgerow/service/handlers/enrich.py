@@ -14,7 +14,7 @@ from hedgerow.engine.core import Engine
 from hedgerow.engine.data.rowset import RowSet
 from hedgerow.engine.graph.version import Version
 from hedgerow.engine.operations import directory
-from hedgerow.engine.operations.commit_ids import resolve_commit
+from hedgerow.engine.operations.directory import resolve_commit
 from hedgerow.engine.reading import reads, stale
 from hedgerow.engine.reading.gaps import find_gaps, have_keys, read_rows, row_sizes, rows_now
 from hedgerow.enrich import protocol

@@ -10,7 +10,7 @@ from hedgerow.engine.branching import naming
 from hedgerow.engine.coordination.lease import Lease
 from hedgerow.engine.core import Engine
 from hedgerow.engine.merging import merges
-from hedgerow.engine.operations import barring, directory, pooling
+from hedgerow.engine.operations import directory, operation, pooling
 from hedgerow.engine.operations.intake import Intake, take_in
 from hedgerow.engine.operations.operation import Attempt, Intent, Stale, perform
 from hedgerow.engine.undoing import undo
@@ -21,7 +21,7 @@ from hedgerow.format import facts, records, restrictions
 from hedgerow.service import messages
 from hedgerow.service.fingerprints import EXACT, call_of, fingerprint
 from hedgerow.service.registry import handler
-from hedgerow.service.sizes import weigh
+from hedgerow.service.wire import weigh
 from hedgerow.util.tasks import map_limited, offload
 from hedgerow.values import Data
 
@@ -258,7 +258,7 @@ async def try_merge(engine: Engine, permit: Permit, request: messages.TryMerge) 
 
 @handler
 async def bar_tries(engine: Engine, request: messages.BarTries) -> int | None:
-    return await barring.bar(engine, request.op_id, request.ref, request.call)
+    return await operation.bar(engine, request.op_id, request.ref, request.call)
 
 
 @handler

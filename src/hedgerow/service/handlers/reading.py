@@ -1,4 +1,4 @@
-"""Requests that read refs, commits and their content."""
+"""Requests that read refs, commits, their content and their differences."""
 
 from collections.abc import AsyncIterator
 from contextlib import asynccontextmanager
@@ -11,23 +11,30 @@ from msgspec.structs import replace
 from hedgerow import values
 from hedgerow.api import limits
 from hedgerow.api.access import Caller
+from hedgerow.api.differences import Merging, Origin, Part
 from hedgerow.api.limits import is_key_column
-from hedgerow.api.outcomes import Commit, RefInfo, RefKind
+from hedgerow.api.outcomes import Commit, Failure, RefInfo, RefKind
 from hedgerow.engine.branching import naming
 from hedgerow.engine.core import Engine
 from hedgerow.engine.graph.version import Version
+from hedgerow.engine.merging.rehearsal import Rehearsal, rehearse
 from hedgerow.engine.operations import directory
-from hedgerow.engine.operations.commit_ids import resolve_commit
+from hedgerow.engine.operations.directory import resolve_commit
 from hedgerow.engine.operations.operation import resolve
-from hedgerow.engine.reading import ancestry, reads, sealing, search
-from hedgerow.engine.reading.views import View
-from hedgerow.errors import InvalidInput, Unavailable
-from hedgerow.format.links import LINK
-from hedgerow.format.payloads import APART
+from hedgerow.engine.reading import ancestry, difference, provenance, reads, search
+from hedgerow.engine.reading.scan_order import View
+from hedgerow.errors import Conflict, InvalidInput, Unavailable
+from hedgerow.format.change import Counts
+from hedgerow.format.payloads import APART, LINK
+from hedgerow.format.records import ref_in
 from hedgerow.service import messages
+from hedgerow.service.changes import Compare, GetChanged, GetHistory, ListParts, Reviewed, ReviewMerge
 from hedgerow.service.registry import handler
-from hedgerow.service.sizes import weigh
+from hedgerow.service.wire import weigh
 from hedgerow.util.tasks import offload
+
+# ------------------------------------------------------------------------------------------------------------
+# Requests that read refs, commits and their content.
 
 _Rows: TypeAlias = tuple[list[messages.Sparse] | None, pa.Table]
 
@@ -70,7 +77,7 @@ async def list_commits(engine: Engine, request: messages.ListCommits) -> message
 
 @handler
 async def find_commit(engine: Engine, request: messages.FindCommit) -> str | None:
-    head = await sealing.sealed_head(engine, request.ref, request.at, request.now)
+    head = await search.sealed_head(engine, request.ref, request.at, request.now)
     return await search.commit_as_of(engine, head, request.at)
 
 
@@ -175,3 +182,63 @@ async def column_of(data: pa.Table, name: str) -> pa.ChunkedArray:
         return data[name]
     except (pa.ArrowException, KeyError) as error:
         raise InvalidInput(f"the {name}s cannot be read: {error}") from None
+
+
+# ------------------------------------------------------------------------------------------------------------
+# Requests that show what changed.
+
+
+async def _sides(engine: Engine, request: ListParts | Compare | GetChanged) -> tuple[Version, Rehearsal]:
+    old, new = await version_at(engine, request.old), await version_at(engine, request.new)
+    if request.merging is None:
+        return old, Rehearsal(engine, new)
+    return old, await rehearse(engine, request.old, request.new, request.merging)
+
+
+@handler
+async def list_parts(engine: Engine, request: ListParts) -> list[Part]:
+    old, new = await _sides(engine, request)
+    return await difference.parts(new.engine, old, new.result, request.after, new.published())
+
+
+@handler
+async def compare(engine: Engine, request: Compare) -> pa.Table:
+    old, new = await _sides(engine, request)
+    numbers = {alias: number for number, alias in new.published().items()}
+    parts = [part._replace(segment=numbers.get(part.segment, part.segment)) for part in request.parts]
+    return await difference.compare(new.engine, old, new.result, parts)
+
+
+@handler
+async def get_changed(engine: Engine, request: GetChanged, data: pa.Table) -> pa.Table:
+    _, new = await _sides(engine, request)
+    return await difference.shown(new.engine, new.result, await column_of(data, "id"), request.columns)
+
+
+@handler
+async def review_merge(engine: Engine, request: ReviewMerge) -> Reviewed:
+    """Beside its conflicts, it shows what a merge would change that left those cells as they are."""
+    for name in (names := (request.source, request.into)):
+        limits.check_ref_name(name)
+    entries = (await directory.read(engine, names)).entries
+    target = directory.require_branch(request.into, ref_in(entries[request.into]))
+    source, conflict = ref_in(entries[request.source]), None
+    source_id = source.head if source else await resolve_commit(engine, request.source)
+    asked = Merging(*names, request.policy, target.protected)
+    for merging in [asked, asked._replace(policy="into")] if request.policy == "merge" else [asked]:
+        try:
+            made = await rehearse(engine, target.head, source_id, merging)
+        except Conflict as refusal:
+            conflict = conflict or Failure.of(refusal)
+        else:
+            return Reviewed(
+                target.head, source_id, made.counts, merging._replace(signature=made.signature), conflict
+            )
+    return Reviewed(target.head, source_id, Counts(), None, conflict)
+
+
+@handler
+async def get_history(engine: Engine, request: GetHistory) -> tuple[list[Origin], pa.Table]:
+    version = await version_at(engine, request.commit)
+    found = await provenance.history(engine, request.commit, version, request.id)
+    return [origin for origin, _ in found], pa.table({str(at): value for at, (_, value) in enumerate(found)})

@@ -1,15 +1,19 @@
-"""Requests that manage tokens. Each is safe to repeat, however late."""
+"""Requests that manage tokens, and that count whose the disk is. Each is safe to repeat, however late."""
 
+import asyncio
+from contextlib import suppress
 from datetime import timedelta
+from typing import NoReturn
 
 from msgspec import structs
 
 from hedgerow.api import limits
 from hedgerow.api.access import Caller
-from hedgerow.collect import keys
-from hedgerow.engine.branching import restricting
+from hedgerow.collect import keys, logparts
+from hedgerow.engine.branching import naming
 from hedgerow.engine.core import Engine
-from hedgerow.errors import AlreadyExists, InvalidInput, NotFound
+from hedgerow.engine.reading.shown_bytes import ShownBytes
+from hedgerow.errors import AlreadyExists, InvalidInput, NotFound, Unavailable
 from hedgerow.format import usage
 from hedgerow.format.records import decode, encode
 from hedgerow.service.registry import handler
@@ -18,8 +22,10 @@ from hedgerow.service.tokens import (
     PREFIX,
     CreateToken,
     GetTokenRevision,
+    GetUsage,
     ListRestricted,
     ListTokens,
+    MeasureRefs,
     Restrict,
     RevokeToken,
     Token,
@@ -47,8 +53,8 @@ async def create_token(engine: Engine, request: CreateToken) -> None:
     for pattern in request.producers:
         limits.check_plain_name("the pattern of producers", pattern)
     for prefix in request.reads:
-        restricting.check_prefix(prefix)
-        for wider in (await restricting.read(engine.refs))[0].prefixes:
+        naming.check_prefix(prefix)
+        for wider in (await naming.read(engine.refs))[0].prefixes:
             if prefix != wider and prefix.startswith(wider):
                 raise InvalidInput(f"--reads takes all of a restricted prefix: {wider!r}, not {prefix!r}")
     now = await engine.now()
@@ -95,12 +101,12 @@ async def list_tokens(engine: Engine, request: ListTokens) -> list[Token]:
 
 @handler
 async def restrict(engine: Engine, request: Restrict) -> None:
-    await restricting.restrict(engine, request.prefix)
+    await naming.restrict(engine, request.prefix)
 
 
 @handler
 async def list_restricted(engine: Engine, request: ListRestricted) -> list[str]:
-    return sorted((await restricting.read(engine.refs))[0].prefixes)
+    return sorted((await naming.read(engine.refs))[0].prefixes)
 
 
 async def unrevoked_tokens(refs: Refs) -> list[Token]:
@@ -113,7 +119,7 @@ async def callers(refs: Refs) -> dict[bytes, Caller]:
     tokens, used = await unrevoked_tokens(refs), usage.Usage()
     if any(token.quota is not None for token in tokens):
         used, _ = await keys.load(refs, usage.KEY, used)
-    rules, _ = await restricting.read(refs)
+    rules, _ = await naming.read(refs)
     restricted = rules.prefixes + rules.pending
     return {token.digest: token.caller(used.by_token.get(token.name, 0), restricted) for token in tokens}
 
@@ -126,3 +132,33 @@ async def _read(refs: Refs, name: str) -> tuple[Token | None, int]:
 
 async def _write(refs: Refs, token: Token, revision: int) -> int | None:
     return await refs.commit({PREFIX + token.name: revision}, {PREFIX + token.name: encode(token)})
+
+
+# ------------------------------------------------------------------------------------------------------------
+# Requests that say whose the disk is, and the counting that quotas need.
+
+METER_SECONDS = 2.0
+
+
+@handler
+async def get_usage(engine: Engine, request: GetUsage) -> dict[str, int]:
+    counted = await logparts.count_usage(engine)
+    return counted.by_token if request.by == "token" else counted.by_producer
+
+
+@handler
+async def measure_refs(engine: Engine, request: MeasureRefs) -> dict[str, int]:
+    shown, refs = ShownBytes(engine), await naming.list_refs(engine, request.after, with_state=False)
+    heads = {
+        head: await shown.of(await engine.commits.version(head)) for head in sorted({it.head for it in refs})
+    }
+    return {ref.name: heads[ref.head] for ref in refs}
+
+
+async def meter(engine: Engine, rank: int) -> NoReturn:
+    """While any token has a quota, count more often than the collector does. Later ranks stand in for the first."""
+    while True:
+        await asyncio.sleep(METER_SECONDS * 2**rank)
+        with suppress(Unavailable):
+            if any(token.quota is not None for token in await unrevoked_tokens(engine.refs)):
+                await logparts.count_usage(engine)

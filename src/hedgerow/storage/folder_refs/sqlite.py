@@ -19,10 +19,10 @@ from typing import NamedTuple, TypeVar
 
 from hedgerow.errors import HedgerowError, Unauthorized, Unavailable
 from hedgerow.storage import rights, stalls
-from hedgerow.storage.folder_refs import sqlite_checks, sqlite_commits, sqlite_room
+from hedgerow.storage.folder_refs import sqlite_commits, sqlite_room
 from hedgerow.storage.folder_refs.sqlite_copy import SqliteCopy
 from hedgerow.storage.folder_refs.sqlite_files import WAIT_SECONDS, Database
-from hedgerow.storage.folder_refs.turns import Passing, Turn, Turns
+from hedgerow.storage.folder_refs.turns import HostTurns, Passing, Turn
 from hedgerow.storage.mounts import may_write
 from hedgerow.storage.refs import STORE, Entry, Guard, Life, Moved
 from hedgerow.util.tasks import Batcher, Waiting
@@ -54,7 +54,7 @@ class SqliteRefs:
         self._path = path
         self._database: Database | None = None
         self._commits: Batcher[_Commit, int | None] = Batcher(self._commit_all)
-        self._turns = Turns(path)
+        self._turns = HostTurns(path)
         self._turn = Turn()
         """That of the connection."""
         self._copy: SqliteCopy | None = None
@@ -81,7 +81,7 @@ class SqliteRefs:
 
     async def verify(self, *, reads_rows: bool = True) -> None:
         """Raise if the file is damaged. Without `reads_rows`, only for damage that a read would not notice."""
-        check = sqlite_checks.require_sound if reads_rows else sqlite_checks.require_sound_trees
+        check = sqlite_commits.require_sound if reads_rows else sqlite_commits.require_sound_trees
         with stalls.waiting(self._path.parent, "read refs"):
             await self._run(lambda: self._read(check))
         self._is_suspect = False
@@ -120,7 +120,7 @@ class SqliteRefs:
         self, clauses: str, arguments: Sequence[object], most: int, most_bytes: float = inf
     ) -> list[tuple[str, Entry]]:
         def select(db: sqlite3.Connection) -> list[tuple[str, Entry]]:
-            return sqlite_checks.select(db, clauses, arguments, most_bytes)
+            return sqlite_commits.select(db, clauses, arguments, most_bytes)
 
         if self._is_suspect:
             await self.verify(reads_rows=False)

@@ -12,7 +12,7 @@ from contextlib import closing
 from pathlib import Path
 
 from hedgerow.errors import Unavailable
-from hedgerow.storage import cached_pages
+from hedgerow.storage import locks
 from hedgerow.storage.folder_refs import sqlite_layout as layout
 from hedgerow.storage.folder_refs.sqlite_layout import WAL_HEADER_BYTES, Index
 from hedgerow.storage.mounts import forget_names, refresh
@@ -77,7 +77,7 @@ class SqliteCopy:
     def _require_current_pages(self) -> None:
         """SQLite reads through the cache."""
         with self.path.open("rb") as file:
-            if not (self._is_local or cached_pages.are_current(file.fileno())):
+            if not (self._is_local or locks.are_current(file.fileno())):
                 raise Unavailable(f"this host has old pages of {self.path} in use, and no room for a copy")
 
     def _read_whole(self) -> tuple[bytes, bytes, Index | None]:
@@ -121,8 +121,8 @@ class SqliteCopy:
             forget_names(path)
         try:
             with path.open("rb") as file:
-                cached_pages.forget(file.fileno())
-                return file.read(count) if self._is_local else cached_pages.read_past(file.fileno(), count)
+                locks.forget_pages(file.fileno())
+                return file.read(count) if self._is_local else locks.read_past(file.fileno(), count)
         except FileNotFoundError:
             if path.name in os.listdir(path.parent):
                 raise

@@ -14,11 +14,11 @@ from pathlib import Path
 from typing import TypeVar
 
 from hedgerow.errors import Unavailable
-from hedgerow.storage import byte_locks, rights, stalls
-from hedgerow.storage.byte_locks import Range
+from hedgerow.storage import locks, rights, stalls
 from hedgerow.storage.folder_refs import sqlite_layout as layout
 from hedgerow.storage.folder_refs import sqlite_room
 from hedgerow.storage.folder_refs.sqlite_layout import Index
+from hedgerow.storage.locks import Range
 from hedgerow.storage.syncing import sync_folder
 
 T = TypeVar("T")
@@ -86,7 +86,7 @@ class Database:
         """Copy the WAL to the main file, and never just a part: SQLite would count that as done with no sync."""
         with self._alone(_WRITING):
             self._publish()
-            has_no_readers = _soon(lambda: not byte_locks.held(self._index, layout.INDEX_READERS), seconds)
+            has_no_readers = _soon(lambda: not locks.held_lock(self._index, layout.INDEX_READERS), seconds)
             if has_no_readers and self.is_in_place():
                 if self._has_failed_checkpoint:
                     _write_again(self._main)
@@ -110,7 +110,7 @@ class Database:
                     main, wal, index = map(_inode, self._paths)
                     if [main, wal or self._inodes[1], index] == self._inodes:  # This saves a deleted WAL.
                         self._publish()
-                        byte_locks.unlock(self._main, layout.MAIN_USERS)
+                        locks.unlock(self._main, layout.MAIN_USERS)
                     self._connections.close()
 
     def _join(self, prepare: Callable[[sqlite3.Connection], None]) -> None:
@@ -118,7 +118,7 @@ class Database:
         is_in_use = False
         with suppress(FileNotFoundError), ExitStack() as probe:
             probe.callback(os.close, descriptor := os.open(index, os.O_RDWR))
-            if is_in_use := bool(byte_locks.held(descriptor, layout.INDEX_USERS)):
+            if is_in_use := bool(locks.held_lock(descriptor, layout.INDEX_USERS)):
                 self._descriptors.push(probe.pop_all())
                 self._share(descriptor, layout.INDEX_USERS)
         if wal.exists():
@@ -154,7 +154,7 @@ class Database:
 
     def _make_absent(self, *paths: Path) -> None:
         """SQLite would give them the main file's mode only after their names, and never its group."""
-        if byte_locks.try_lock(self._main, layout.MAIN_USERS):  # Otherwise another program is opening them.
+        if locks.try_lock(self._main, layout.MAIN_USERS):  # Otherwise another program is opening them.
             try:
                 if self._is_local and (lent := sqlite_room.lend_if_full(self._paths[0])) is not None:
                     self._descriptors.callback(os.close, lent)
@@ -163,7 +163,7 @@ class Database:
                     if not path.exists():
                         rights.put_file(path, b"", like=self._paths[0])
             finally:
-                byte_locks.unlock(self._main, layout.MAIN_USERS)
+                locks.unlock(self._main, layout.MAIN_USERS)
 
     def _open(self, path: Path, flags: int = 0) -> int:
         descriptor = os.open(path, os.O_RDWR | flags, 0o666)
@@ -171,21 +171,21 @@ class Database:
         return descriptor
 
     def _share(self, descriptor: int, where: Range) -> None:
-        if not _soon(lambda: byte_locks.try_lock(descriptor, where, shared=True), WAIT_SECONDS):
+        if not _soon(lambda: locks.try_lock(descriptor, where, shared=True), WAIT_SECONDS):
             raise Unavailable(f"{self._paths[0]} is locked by another program")
         # A child that another thread is starting has the descriptor too, so closing it might not be enough.
-        self._descriptors.callback(byte_locks.unlock, descriptor, where)
+        self._descriptors.callback(locks.unlock, descriptor, where)
 
     @contextmanager
     def _alone(self, start: int, seconds: float | None = None) -> Iterator[None]:
         mine = Range(start, os.getpid())
 
         def refusal() -> str:
-            theirs = byte_locks.held(self._main, mine)
+            theirs = locks.held_lock(self._main, mine)
             holder = f"process {theirs.length}, which may be paused" if theirs else "busy writers"
             return f"{self._paths[0]} is locked by {holder}"
 
-        take = partial(byte_locks.try_lock, self._main, mine)
+        take = partial(locks.try_lock, self._main, mine)
         if not _soon(take, _UNEXPLAINED_SECONDS):
             stalls.explain(refusal())
             if not _soon(take, seconds or WAIT_SECONDS):
@@ -193,7 +193,7 @@ class Database:
         try:
             yield
         finally:
-            byte_locks.unlock(self._main, mine)
+            locks.unlock(self._main, mine)
 
     def _read(self, work: Callable[[sqlite3.Connection], T], connection: sqlite3.Connection) -> T:
         before = layout.generation(self._index_header())

@@ -10,7 +10,7 @@ from typing import NamedTuple
 
 import numpy as np
 
-from hedgerow.storage.byte_locks import Range
+from hedgerow.storage.locks import Range
 
 MAIN_HEADER_BYTES, WAL_HEADER_BYTES, INDEX_HEADER_BYTES = 100, 32, 136
 

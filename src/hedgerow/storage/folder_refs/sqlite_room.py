@@ -10,7 +10,7 @@ from contextlib import ExitStack, contextmanager, suppress
 from pathlib import Path
 from typing import BinaryIO
 
-from hedgerow.storage import byte_locks, rights
+from hedgerow.storage import locks, rights
 from hedgerow.storage.folder_refs import sqlite_layout as layout
 from hedgerow.storage.mounts import file_system, statvfs
 from hedgerow.storage.syncing import sync_folder
@@ -43,7 +43,7 @@ def lend_if_full(main: Path) -> int | None:
         try:
             new_index, new_wal = (files.enter_context(_draft(*each, main)) for each in places.items())
             # The users of a database that has been replaced may still have them.
-            if not byte_locks.try_lock(new_index.fileno(), layout.INDEX_USERS):
+            if not locks.try_lock(new_index.fileno(), layout.INDEX_USERS):
                 return None
             sync_folder(wal.parent)  # Or a power cut could bring back the last loan, half overwritten.
             _overwrite(new_index, b"")

@@ -20,7 +20,7 @@ from pathlib import Path
 from typing import NamedTuple
 
 from hedgerow.errors import Unavailable, WrongStore
-from hedgerow.storage import byte_locks, rights
+from hedgerow.storage import locks, rights
 from hedgerow.storage.folder_refs import sqlite_commits
 from hedgerow.storage.folder_refs import sqlite_layout as layout
 from hedgerow.storage.mounts import forget_names, is_local, refresh
@@ -63,7 +63,7 @@ class Passing(Unavailable):
         )
 
 
-class Turns:
+class HostTurns:
     def __init__(self, root: Path) -> None:
         self.is_local = is_local(root.parent)
         self._root = root
@@ -206,7 +206,7 @@ class Turns:
             if self._root.exists() and revision(self._root):
                 with self._root.open("r+b") as file:
                     is_fenced = layout.is_fenced(file.read(layout.MAIN_HEADER_BYTES))
-                    return not is_fenced and bool(byte_locks.held(file.fileno(), layout.MAIN_USERS))
+                    return not is_fenced and bool(locks.held_lock(file.fileno(), layout.MAIN_USERS))
         return False
 
     def _shut_out_earlier_releases(self) -> None:

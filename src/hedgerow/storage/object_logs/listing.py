@@ -17,7 +17,6 @@ import numpy as np
 from numpy.typing import NDArray
 from xxhash import xxh3_64_digest
 
-from hedgerow.storage.object_logs import synced
 from hedgerow.storage.object_logs.records import (
     DIGEST_BYTES,
     HEADER_BYTES,
@@ -185,7 +184,7 @@ class Listing:
         os.fdatasync(self.log.descriptor)
         with suppress(OSError), changing(self._folder, 0):
             if self.log.is_linked() and not self.view.has_blind_spot:
-                synced.write(self._folder, self.log.size)
+                write_synced(self._folder, self.log.size)
 
     def scattered(self) -> list[Record]:
         """The first records in short runs between holes, if the log takes much more disk than its records need."""
@@ -210,7 +209,7 @@ class Listing:
         if doomed.all():
             with self.log.at_rest() as at_rest:
                 if at_rest and not self._unsettled and not self.view.has_blind_spot:
-                    return self._unlink(_DRAFT, _INDEX, synced.SYNCED, LOG)
+                    return self._unlink(_DRAFT, _INDEX, SYNCED, LOG)
         if doomed.any():
             for record in map(_record, entries[doomed].tolist()):
                 self.log.erase(record.offset, min(record.end, self.view.position.offset - SEAL_BYTES))
@@ -355,3 +354,30 @@ def changing(folder: str, timeout_seconds: float = LOCK_SECONDS) -> Iterator[Non
             time.sleep(0.005)
     finally:
         os.close(descriptor)
+
+
+# ------------------------------------------------------------------------------------------------------------
+# How much of a log is known to have reached the disk. A power cut can leave a hole in any record beyond that.
+#
+# The note is never fsynced: an older one, or none, only has more records hashed.
+
+SYNCED = "synced"
+_LENGTH_BYTES = 8
+
+
+def read_synced(folder: str) -> int | None:
+    with suppress(OSError), open(f"{folder}/{SYNCED}", "rb") as file:
+        note = file.read(2 * _LENGTH_BYTES)
+        if note == _encode(length := int.from_bytes(note[:_LENGTH_BYTES])):
+            return length
+    return None
+
+
+def write_synced(folder: str, length: int) -> None:
+    with open(os.open(f"{folder}/{SYNCED}", os.O_WRONLY | os.O_CREAT, 0o666), "wb") as file:
+        file.write(_encode(length))
+
+
+def _encode(length: int) -> bytes:
+    data = length.to_bytes(_LENGTH_BYTES)
+    return data + xxh3_64_digest(data)

@@ -17,13 +17,12 @@ import numpy as np
 from numpy.typing import NDArray
 
 from hedgerow.errors import Unavailable
-from hedgerow.storage import cached_pages, cold
-from hedgerow.storage.coding.fragments import is_sound
-from hedgerow.storage.coding.keys import KEY, Held, held_of, key_of, name_of
+from hedgerow.storage import locks, urgency
+from hedgerow.storage.coding.fragments import KEY, Held, held_of, is_sound, key_of, name_of
 from hedgerow.storage.folder import FolderObjects
-from hedgerow.storage.object_logs import records, synced, writes
+from hedgerow.storage.object_logs import records, writes
 from hedgerow.storage.object_logs.changes import Changes
-from hedgerow.storage.object_logs.listing import KEPT, LOG, Listing, View, changing
+from hedgerow.storage.object_logs.listing import KEPT, LOG, Listing, View, changing, read_synced, write_synced
 from hedgerow.storage.object_logs.places import Places
 from hedgerow.storage.objects import (
     NAME_LENGTH,
@@ -108,7 +107,7 @@ class LoggedObjects(FolderObjects):
         """By prefix, what the folders of some epochs had a moment ago, if it was little."""
         self._files_until = 0.0
         self._is_appending = self._was_cold = False
-        self._cold_turns, self._shared_turn = asyncio.Semaphore(cold.WRITES_AT_ONCE), asyncio.Lock()
+        self._cold_turns, self._shared_turn = asyncio.Semaphore(urgency.WRITES_AT_ONCE), asyncio.Lock()
         self._shared_until = 0.0
         self._views: dict[int, View] = {}
         self._places = Places(self.log_file)
@@ -131,7 +130,9 @@ class LoggedObjects(FolderObjects):
         filed = self._with_files(objects)
         for name, data in objects.items():
             if len(data) > records.LARGEST_BYTES or name in filed:
-                puts.append(spawn(self._put_cold(name, data) if cold.is_cold() else super().put(name, data)))
+                puts.append(
+                    spawn(self._put_cold(name, data) if urgency.is_cold() else super().put(name, data))
+                )
             else:
                 small.setdefault(prefix_of(name), []).append((name, data))
         for group in small.values():
@@ -164,8 +165,8 @@ class LoggedObjects(FolderObjects):
         self, objects: list[tuple[str, Bytes]], spare_seconds: float
     ) -> asyncio.Future[None]:
         loop, now = asyncio.get_running_loop(), time.monotonic()
-        if not (kind := _Kind(epoch_of(objects[0][0]), reserve_is_open(), cold.is_cold())).is_cold:
-            self._shared_until = now + cold.SHARED_SECONDS
+        if not (kind := _Kind(epoch_of(objects[0][0]), reserve_is_open(), urgency.is_cold())).is_cold:
+            self._shared_until = now + urgency.SHARED_SECONDS
         self._waiting.append(_Put(objects, stored := loop.create_future(), kind))
         self._waiting_bytes += sum([len(data) for _, data in objects])
         if (due_at := now + spare_seconds * (self._waiting_bytes < GATHERED_BYTES)) < self._due_at:
@@ -220,7 +221,7 @@ class LoggedObjects(FolderObjects):
                     suppress(OSError),
                     open(self.file(key), "rb") as file,
                 ):  # The read will meet the error too.
-                    cached_pages.forget(file.fileno())
+                    locks.forget_pages(file.fileno())
 
         await self._in_thread("write", work)
 
@@ -238,7 +239,7 @@ class LoggedObjects(FolderObjects):
         """
 
         def work(listing: Listing) -> None:
-            if (length := synced.read(self.epoch_folder(epoch)) or 0) == listing.log.size:
+            if (length := read_synced(self.epoch_folder(epoch)) or 0) == listing.log.size:
                 return
             if epoch not in self._hashed:
                 if torn := listing.torn_beyond(length if length < listing.log.size else 0):
@@ -254,13 +255,13 @@ class LoggedObjects(FolderObjects):
         found: list[tuple[int, int, str]] = []
         for epoch in self.list_epochs():
             with suppress(FileNotFoundError):
-                if synced.read(folder := self.epoch_folder(epoch)) is None:
+                if read_synced(folder := self.epoch_folder(epoch)) is None:
                     status = os.stat(self.log_file(epoch))
                     found.append((status.st_mtime_ns, status.st_size, folder))
         for rank, (_, size, folder) in enumerate(sorted(found, reverse=True)):
             with suppress(OSError), changing(folder):
                 if os.path.exists(f"{folder}/{LOG}"):
-                    synced.write(folder, max(size - DOUBTED_BYTES, 0) if rank < DOUBTED_LOGS else size)
+                    write_synced(folder, max(size - DOUBTED_BYTES, 0) if rank < DOUBTED_LOGS else size)
 
     def has_file(self, name: str) -> bool:
         return super().holds(name)
@@ -342,7 +343,7 @@ class LoggedObjects(FolderObjects):
         """The puts that wait, of the oldest one's kind. But cold ones go in steps, and let the others in between."""
         waiting, batch, self._waiting = self._waiting, list[_Put](), []
         kind = next((put for put in waiting if not (self._was_cold and put.kind.is_cold)), waiting[0]).kind
-        room, self._was_cold = cold.step_bytes(self._is_shared()), kind.is_cold
+        room, self._was_cold = urgency.step_bytes(self._is_shared()), kind.is_cold
         count = 0
         for put in waiting:
             if room > 0 and count + len(put.objects) <= RECORDS_A_WRITE and put.kind == kind:
@@ -462,8 +463,8 @@ class LoggedObjects(FolderObjects):
                     return os.dup(file.fileno())
 
     def _fill(self, descriptor: int, rest: memoryview) -> None:
-        if cold.is_cold():
-            rest = rest[cold.write_start(descriptor, rest, self._is_shared()) :]
+        if urgency.is_cold():
+            rest = rest[urgency.write_start(descriptor, rest, self._is_shared()) :]
         super()._fill(descriptor, rest)
 
     def _read_now(self, name: str, offset: int, length: int | None) -> Bytes | None:

@@ -15,11 +15,11 @@ from typing import NamedTuple
 
 from xxhash import xxh3_64_digest
 
-from hedgerow.storage.blocks import punch_hole
-from hedgerow.storage.cached_pages import pread_past
 from hedgerow.storage.coding.fragments import is_sound
 from hedgerow.storage.folder import read_without_waiting
+from hedgerow.storage.locks import pread_past
 from hedgerow.storage.objects import Bytes, digest_of, epoch_prefix
+from hedgerow.storage.reserve import punch_hole
 
 LARGEST_BYTES = 2 << 20
 DIGEST_BYTES = 20

@@ -1,5 +1,5 @@
-"""A pin that came by way of a store without an earlier one. Its corrections arrived there as new rows, and its removals
-as nothing, so it must not go on to a store which has that earlier pin.
+"""Refusing a copy of a pin that came through a store which lacked an earlier pin. Its corrections arrived there
+as new rows, and its removals not at all, so it must not go on to a store that has the earlier pin.
 """
 
 import re

@@ -8,8 +8,8 @@ Start at `replica`, which has the whole argument.
 
     member      the map and its callers, on top of a replica: `key_map` decides each transaction
     replica     replication and recovery, with the argument for them: `election`, `leadership`, `chain`, `messages`
-    kinship     how journals that have parted are judged, by their `lineage`
-    steps       the order in which voters are added and removed, and `quorum` how many of them are enough
+    ancestry    how journals that have parted are judged
+    voters      how many of them are a quorum, and the order in which they are added and removed
     files       what a member keeps on its disk
     witness     what lets a member that restarts go on voting
 

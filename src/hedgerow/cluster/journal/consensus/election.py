@@ -5,7 +5,7 @@ from typing import NamedTuple
 
 from hedgerow.cluster.journal.consensus.chain import BLANK, Position, Voters
 from hedgerow.cluster.journal.consensus.messages import AWAY, NO_SEAT, VACANT, Report, Seat, Seats, Standing
-from hedgerow.cluster.journal.consensus.quorum import Quorum
+from hedgerow.cluster.journal.consensus.voters import Quorum
 
 _REPORT_TICKS = 5
 _TURN_TICKS = 2

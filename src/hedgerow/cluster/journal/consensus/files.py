@@ -13,6 +13,7 @@ The newest `batches` file holds blocks beyond its end, so it takes writes after 
 import errno
 import os
 import re
+import struct
 import threading
 from collections.abc import Iterable, Iterator, Sequence
 from contextlib import suppress
@@ -23,6 +24,7 @@ from typing import NamedTuple
 import msgspec
 from blake3 import blake3
 from msgspec.structs import replace
+from xxhash import xxh3_64_intdigest
 
 from hedgerow.cluster.journal.consensus.chain import (
     BLANK,
@@ -34,14 +36,13 @@ from hedgerow.cluster.journal.consensus.chain import (
     Voters,
 )
 from hedgerow.cluster.journal.consensus.election import are_foreign
-from hedgerow.cluster.journal.consensus.frames import HEAD_BYTES, frame, unframe
 from hedgerow.cluster.journal.consensus.key_map import KeyMap, Rows, decode_rows
 from hedgerow.cluster.journal.consensus.member import Saved, store_id
 from hedgerow.cluster.journal.consensus.messages import Fate, Standing, Write
 from hedgerow.errors import Unavailable
 from hedgerow.storage import own_files
-from hedgerow.storage.blocks import hold_blocks
 from hedgerow.storage.refs import Entry
+from hedgerow.storage.reserve import hold_blocks
 from hedgerow.storage.syncing import sync_folder
 
 _CHECKPOINT, _BATCHES, _ASIDE = "checkpoint-", "batches-", "set-aside"
@@ -400,3 +401,53 @@ def _publish(path: Path, pieces: Iterable[bytes], reserve_bytes: int = 0) -> int
     draft.rename(path)
     sync_folder(path.parent)
     return size
+
+
+# ------------------------------------------------------------------------------------------------------------
+# The checksummed frames of which the journal's files are made.
+
+_MAGIC = b"HJF1"
+_HEAD = struct.Struct("<4sIQ")
+"""The magic, the length of the payload, and its checksum. That is seeded with the frame's offset in its file."""
+HEAD_BYTES = _HEAD.size
+
+
+class Contents(NamedTuple):
+    payloads: list[memoryview]
+    """Those before the first frame that does not check."""
+    end: int
+    is_damaged: bool
+    """Whether another frame follows a bad one. Each is synced before the next is written, so no crash leaves that."""
+
+
+def frame(payload: bytes, offset: int) -> bytes:
+    return _HEAD.pack(_MAGIC, len(payload), xxh3_64_intdigest(payload, offset)) + payload
+
+
+def unframe(data: bytes) -> Contents:
+    payloads: list[memoryview] = []
+    end = 0
+    while (payload := _payload_at(data, end)) is not None:
+        payloads.append(payload)
+        end += _HEAD.size + len(payload)
+    later = data.find(_MAGIC, end + 1)
+    while later >= 0 and _payload_at(data, later) is None:
+        later = data.find(_MAGIC, later + 1)
+    return Contents(payloads, end, later >= 0 or _is_followed(data, end))
+
+
+def _is_followed(data: bytes, offset: int) -> bool:
+    """Whether a frame begins where this one says that it ends, be that one good or bad."""
+    if offset + _HEAD.size > len(data):
+        return False
+    magic, length, _ = _HEAD.unpack_from(data, offset)
+    return bool(magic == _MAGIC and data.startswith(_MAGIC, offset + _HEAD.size + length))
+
+
+def _payload_at(data: bytes, offset: int) -> memoryview | None:
+    if offset + _HEAD.size > len(data):
+        return None
+    magic, length, checksum = _HEAD.unpack_from(data, offset)
+    payload = memoryview(data)[offset + _HEAD.size :][:length]
+    is_whole = magic == _MAGIC and len(payload) == length
+    return payload if is_whole and xxh3_64_intdigest(payload, offset) == checksum else None

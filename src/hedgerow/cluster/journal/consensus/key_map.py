@@ -13,7 +13,7 @@ import msgspec
 
 from hedgerow.cluster.journal.consensus import _pages
 from hedgerow.cluster.journal.consensus.chain import Batch
-from hedgerow.storage.refs import REIGN, Guard
+from hedgerow.storage.refs import LEADER_TERM, Guard
 
 Row: TypeAlias = tuple[bytes, int]
 """A value and its revision: an `Entry`, as a plain tuple that Python's collector of cycles can leave alone."""
@@ -104,9 +104,9 @@ class View:
 class Uncommitted:
     """What a leader has decided and not yet seen committed. Later transactions are judged on top of it."""
 
-    def __init__(self, table: KeyMap, revision: int, reign: int) -> None:
+    def __init__(self, table: KeyMap, revision: int, leader_term: int) -> None:
         self.revision = revision
-        self.reign = reign
+        self.leader_term = leader_term
         self.unsealed: list[Changes] = []
         self._table = table
         self._rows: dict[str, tuple[bytes | None, int]] = {}
@@ -117,7 +117,7 @@ class Uncommitted:
         for key, guard in guards.items():
             row = drafted.get(key) or stored(key)
             if row is None or row[0] is None:
-                if guard != (self.reign if key == REIGN else 0):
+                if guard != (self.leader_term if key == LEADER_TERM else 0):
                     return None
             elif guard not in row:
                 return None

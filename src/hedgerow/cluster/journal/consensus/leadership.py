@@ -3,8 +3,7 @@
 from collections.abc import Callable, Sequence, Set
 from dataclasses import dataclass
 
-from hedgerow.cluster.journal.consensus.chain import BLANK, Chain, Position
-from hedgerow.cluster.journal.consensus.lineage import Line
+from hedgerow.cluster.journal.consensus.chain import BLANK, Chain, Line, Position
 from hedgerow.cluster.journal.consensus.messages import (
     AWAY,
     NO_SEAT,
@@ -16,7 +15,7 @@ from hedgerow.cluster.journal.consensus.messages import (
     Seats,
     Snapshot,
 )
-from hedgerow.cluster.journal.consensus.quorum import Quorum
+from hedgerow.cluster.journal.consensus.voters import Quorum
 
 _APPEND_BYTES = 512 << 10
 _WINDOW_BYTES = 3 << 20

@@ -15,7 +15,7 @@ from hedgerow.cluster.journal.consensus.key_map import Changes, KeyMap, Row, Row
 from hedgerow.cluster.journal.consensus.messages import Letter, Message, Snapshot, Standing, Write
 from hedgerow.cluster.journal.consensus.replica import Replica
 from hedgerow.cluster.journal.consensus.witness import Witness
-from hedgerow.storage.refs import LATEST, MAP, REIGN, Guard
+from hedgerow.storage.refs import LATEST, LEADER_TERM, MAP, Guard
 
 MAX_BATCHES_IN_FLIGHT = 2
 """While this many are not yet committed, transactions gather for the next."""
@@ -59,7 +59,7 @@ class Member:
         self, me: str, founders: Sequence[str], life: int, saved: Saved, witness: Witness | None = None
     ) -> None:
         self.replica = Replica(me, founders, life, saved.standing, saved.chain, witness)
-        self.replica.kinship.inherited = self._voters_term_at
+        self.replica.ancestry.inherited = self._voters_term_at
         self.table = KeyMap(saved.rows)
         self.applied = saved.chain.base
         self._uncommitted: Uncommitted | None = None
@@ -113,11 +113,11 @@ class Member:
         self._new_reads.waiting.append((answer, look))
 
     def peek(self, keys: Sequence[str]) -> list[Row | None]:
-        """Read at once, which is stale if another leads by now. `REIGN` gives the guard that would then fail."""
+        """Read at once, which is stale if another leads by now. `LEADER_TERM` gives the guard that would then fail."""
         assert self._uncommitted
         rows = list(map(self.table.get, keys))
-        if REIGN in keys:
-            rows[keys.index(REIGN)] = b"", self._uncommitted.reign
+        if LEADER_TERM in keys:
+            rows[keys.index(LEADER_TERM)] = b"", self._uncommitted.leader_term
         if LATEST in keys:
             rows[keys.index(LATEST)] = b"", self.applied.revision
         return rows
@@ -138,12 +138,12 @@ class Member:
             assert isinstance(message, Snapshot)
             self.table, self.applied = message.table or KeyMap(message.state), message.position
             self._learn_store()
-        self._check_reign()
+        self._check_leader_term()
 
     def tick(self) -> None:
         self._ticks += 1
         self.replica.tick()
-        self._check_reign()
+        self._check_leader_term()
         if any(
             queue and self._ticks - queue[0].since > _WAIT_TICKS for queue in (self._flights, self._reads)
         ):
@@ -154,11 +154,11 @@ class Member:
 
         A `Snapshot` among the messages has no state. That is the table, until anything else is passed in.
         """
-        self._check_reign()
+        self._check_leader_term()
         self._apply()
         leadership = self.replica.leadership
         if leadership and leadership.is_established and not self._uncommitted:
-            self._uncommitted = Uncommitted(self.table, self.applied.revision, self.replica.reign)
+            self._uncommitted = Uncommitted(self.table, self.applied.revision, self.replica.leader_term)
         if self._uncommitted:
             self._answer()
             if not self.is_resting and self._launch(self._uncommitted):
@@ -222,8 +222,8 @@ class Member:
             for answer, look in reads.popleft().waiting:
                 answer(look(self.table))
 
-    def _check_reign(self) -> None:
-        if self._uncommitted and self._uncommitted.reign != self.replica.reign:
+    def _check_leader_term(self) -> None:
+        if self._uncommitted and self._uncommitted.leader_term != self.replica.leader_term:
             self._fail_callers()
             self._uncommitted = None
             self._flights.clear()

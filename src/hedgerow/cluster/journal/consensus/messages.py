@@ -14,10 +14,10 @@ from hedgerow.cluster.journal.consensus.chain import (
     Ancestry,
     Batch,
     Chain,
+    Line,
     Position,
     Voters,
 )
-from hedgerow.cluster.journal.consensus.lineage import Line
 
 
 class Seat(NamedTuple):

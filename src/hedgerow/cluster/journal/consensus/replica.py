@@ -15,7 +15,7 @@ emptied, damaged, or put back to last week while its process was not running.
 4. A candidate wins with the synced promises of a majority of voters. Failing that it needs those of all members that
    are not *away*, and a majority must have found their files intact. That is a *cold start*.
 5. A read is answered once the opening batch is committed, and a majority of voters have said, after the read arrived,
-   that they have promised no later term. A quick read, of `REIGN`, leaves that to the commit that follows it.
+   that they have promised no later term. A quick read, of `LEADER_TERM`, leaves that to the commit that follows it.
 6. A member has one *seat*, since a machine that was cloned may run on beside its successor. A candidate takes the
    latest seats of its reports, and gives a new one to each life that reported without it. A member keeps the seats of
    the term that it promised. Only the life in a seat is a voter, and only once it has synced an opening batch there.
@@ -77,11 +77,19 @@ from collections.abc import Sequence
 from msgspec.structs import astuple, replace
 
 from hedgerow.api.timeouts import ELECTION_TIMEOUT_TICKS
-from hedgerow.cluster.journal.consensus.chain import BLANK, Batch, Chain, Position, Voters
+from hedgerow.cluster.journal.consensus.ancestry import Ancestry
+from hedgerow.cluster.journal.consensus.chain import (
+    BLANK,
+    SALVAGE_LEAP,
+    Batch,
+    Chain,
+    Line,
+    Position,
+    Step,
+    Voters,
+)
 from hedgerow.cluster.journal.consensus.election import Election, Order, are_foreign
-from hedgerow.cluster.journal.consensus.kinship import Kinship
 from hedgerow.cluster.journal.consensus.leadership import Leadership
-from hedgerow.cluster.journal.consensus.lineage import SALVAGE_LEAP, Line, Step
 from hedgerow.cluster.journal.consensus.messages import (
     NO_SEAT,
     Ack,
@@ -102,8 +110,7 @@ from hedgerow.cluster.journal.consensus.messages import (
     VoteRequest,
     Write,
 )
-from hedgerow.cluster.journal.consensus.quorum import Quorum
-from hedgerow.cluster.journal.consensus.steps import Goal
+from hedgerow.cluster.journal.consensus.voters import Goal, Quorum
 from hedgerow.cluster.journal.consensus.witness import Witness
 
 UNFIT_TICKS = 2 * ELECTION_TIMEOUT_TICKS
@@ -138,7 +145,7 @@ class Replica:
         self.standing = standing
         self.chain = chain
         self.leader: str | None = None
-        self.reign = 0
+        self.leader_term = 0
         """Nonzero while this member leads. It stays the same across its own elections, in which no batch is lost."""
         self.leadership: Leadership | None = None
         self.election: Election | None = None
@@ -155,7 +162,7 @@ class Replica:
         """What its last life had synced, as known from outside its journal, until that changes."""
         self.has_found_a_loss = False
         """Set if it is elected without something that a majority had synced."""
-        self.kinship = Kinship(me, lambda: self.chain, lambda: self.standing.store)
+        self.ancestry = Ancestry(me, lambda: self.chain, lambda: self.standing.store)
         self._spurned: tuple[str, int] | None = None
         """The leader and the term whose snapshot it has refused."""
         self._founders = tuple(sorted(founders))
@@ -186,7 +193,7 @@ class Replica:
 
     @property
     def twins(self) -> Voters:
-        return self.kinship.lineage(self.chain.tail)[-1].twins
+        return self.ancestry.lineage(self.chain.tail)[-1].twins
 
     @property
     def is_voter(self) -> bool:
@@ -227,7 +234,7 @@ class Replica:
         self._resigned_ticks -= 1
         self.listening_ticks -= 1
         self._polled_back.clear()
-        self.kinship.tick()
+        self.ancestry.tick()
         self._judge_itself()
         if self.leadership:
             self.leadership.teach(self.goal.wanted)
@@ -244,7 +251,7 @@ class Replica:
     def lose_leader(self) -> None:
         """Do not wait out the silence of a leader that is known to have ended or resigned."""
         self._silence = max(self._silence, ELECTION_TIMEOUT_TICKS)
-        if not (self.election or self.reign):
+        if not (self.election or self.leader_term):
             self._stand()
 
     def resign(self) -> None:
@@ -306,25 +313,25 @@ class Replica:
     # Ancestry
 
     def _hear(self, sender: str, line: Line) -> bool:
-        if not line.stale <= self.kinship.stale:
+        if not line.stale <= self.ancestry.stale:
             self._spurned = None
-        is_kin = self.kinship.hear(sender, line)
+        is_kin = self.ancestry.hear(sender, line)
         self._judge_itself()
         return is_kin
 
     def _judge_itself(self) -> None:
         if self.is_voter:
-            self.kinship.rumoured_term = 0
+            self.ancestry.rumoured_term = 0
         is_salvaging = self.election and self.election.order.salvage
-        if self.leader == self.me and not (is_salvaging or self.kinship.may_lead(self.kinship.line())):
+        if self.leader == self.me and not (is_salvaging or self.ancestry.may_lead(self.ancestry.line())):
             self._stand_anew()
 
     def _obeys(self, sender: str, term: int, line: Line) -> bool:
         """Whether to follow this leader. One that it does not follow is sent a report, which says why."""
         self._hear(sender, line)
         if (sender, term) == self._spurned:
-            self.kinship.note_rival(sender)
-        elif self.kinship.may_lead(line):
+            self.ancestry.note_rival(sender)
+        elif self.ancestry.may_lead(line):
             return True
         self._letters.append((sender, self._report(sender)))
         return False
@@ -360,7 +367,7 @@ class Replica:
         if snapshot.position in self.chain:
             self.chain.commit(snapshot.position)
         elif (snapshot.life, snapshot.replaces) == (self._life, self.chain.committed):
-            if not (fate := self.kinship.fate(snapshot, self.standing.is_sound)):
+            if not (fate := self.ancestry.fate(snapshot, self.standing.is_sound)):
                 self._spurned = sender, snapshot.term
                 return self._stand_anew()
             self._take(snapshot, fate)
@@ -459,7 +466,7 @@ class Replica:
             self._letters += [letter for letter in letters if isinstance(letter[1], Append)]
 
     def _stand_down(self) -> None:
-        self.reign, self.leader, self.leadership, self.election = 0, None, None, None
+        self.leader_term, self.leader, self.leadership, self.election = 0, None, None, None
 
     # Electing
 
@@ -468,7 +475,7 @@ class Replica:
         promise, is_sound, store, seats = astuple(self.standing)
         handicap = max(self.handicap, self._resigned_ticks, *[UNFIT_TICKS] * self.goal.spurns(self.me))
         tail, committed = self.chain.tail, self.chain.committed
-        descent = committed, self.kinship.line(), self.chain.life_at(committed), self.chain.life_at(tail)
+        descent = committed, self.ancestry.line(), self.chain.life_at(committed), self.chain.life_at(tail)
         state = self.is_voter, is_sound, is_free, seats, handicap
         return Report(self._life, promise, tail, store, *state, *descent, self.high_water)
 
@@ -477,12 +484,12 @@ class Replica:
         self._letters.append((sender, self._report(sender)))
         if self.election and sender not in self.election.asked and sender not in self._polled_back:
             self._polled_back.add(sender)
-            self._letters.append((sender, Poll(self.kinship.line())))
+            self._letters.append((sender, Poll(self.ancestry.line())))
 
     def _on_report(self, sender: str, report: Report) -> None:
         if not (self._hear(sender, report.line) or (self.election and self.election.order.salvage)):
             return
-        standing, report = report.standing, self.kinship.weigh(sender, report)
+        standing, report = report.standing, self.ancestry.weigh(sender, report)
         if report.store == self.standing.store:
             self.learn_floor(report.committed)
         if sender == self.leader and report.is_free and report.promise >= self.standing.promise:
@@ -510,7 +517,7 @@ class Replica:
         self._stand()
 
     def _poll(self, election: Election) -> None:
-        self._letters += [(name, Poll(self.kinship.line())) for name in election.asked]
+        self._letters += [(name, Poll(self.ancestry.line())) for name in election.asked]
         self._consider(election)
 
     def _tick_election(self, election: Election) -> None:
@@ -520,14 +527,14 @@ class Replica:
             self._stand_anew()
         elif election.term:
             self._request_votes(election)
-        elif self.reign and election.ticks >= ELECTION_TIMEOUT_TICKS:
+        elif self.leader_term and election.ticks >= ELECTION_TIMEOUT_TICKS:
             self.election = None
         else:
             self._poll(election)
 
     def _consider(self, election: Election) -> None:
-        election.hear(self.me, self.kinship.weigh(self.me, self._report(self.me)))
-        if self.reign and not election.term and election.is_outdone():
+        election.hear(self.me, self.ancestry.weigh(self.me, self._report(self.me)))
+        if self.leader_term and not election.term and election.is_outdone():
             # A later term has been won. Those who still follow us would keep its members from a quorum.
             return self._stand_down()
         election.compare(self.standing.store, self.floor)
@@ -535,11 +542,15 @@ class Replica:
         if election.term or is_listening or not election.could_win():
             return
         # A sitting leader serves until it asks for votes. The more it can ask, the less one slow disk matters.
-        if (election.ticks or election.are_all_free()) if self.reign else election.is_its_turn(self.leader):
+        if (
+            (election.ticks or election.are_all_free())
+            if self.leader_term
+            else election.is_its_turn(self.leader)
+        ):
             self._open_voting(election)
 
     def _open_voting(self, election: Election) -> None:
-        last = max(election.highest_promise(), self.floor.term, self.kinship.last_term())
+        last = max(election.highest_promise(), self.floor.term, self.ancestry.last_term())
         election.term, election.ticks = last + (SALVAGE_LEAP if election.order.salvage else 1), 0
         self._send_the_rest()
         self.leadership, self.leader = None, self.me
@@ -549,7 +560,7 @@ class Replica:
 
     def _request_votes(self, election: Election) -> None:
         tail, store, seats = self.chain.tail, self.standing.store, self.standing.seats
-        descent = self.kinship.line(), election.order.salvage
+        descent = self.ancestry.line(), election.order.salvage
         for name, report in election.reports.items():
             if name != self.me:
                 reported = report.life, election.standings[name]
@@ -571,8 +582,8 @@ class Replica:
             self._letters.append((sender, Refusal(request.term, request.candidate_life)))
 
     def _is_no_better_than(self, request: VoteRequest) -> bool:
-        is_outdated = not self.kinship.may_stand(self.kinship.line())
-        if self.kinship.may_stand(request.line):
+        is_outdated = not self.ancestry.may_stand(self.ancestry.line())
+        if self.ancestry.may_stand(request.line):
             return self.chain.tail <= request.tail or is_outdated
         return request.is_salvage and self.chain.tail <= request.tail
 
@@ -590,14 +601,14 @@ class Replica:
         term, tail, is_salvage = election.term, self.chain.tail, election.order.salvage
         self.has_found_a_loss |= not is_salvage and election.have_most_been_beyond(tail)
         voters = election.step or election.order.voters or self.voters
-        lineage = self.kinship.lineage(tail)
+        lineage = self.ancestry.lineage(tail)
         if election.step or is_salvage or voters != self.voters:
             twins = self.goal.twins(self.voters, voters) if election.step else ()
             lineage += (Step(term, self._life, is_salvage, twins),)
-        descent = self.kinship.line, lineage[-1].twins
+        descent = self.ancestry.line, lineage[-1].twins
         self.leadership = Leadership(self.me, voters, term, self.standing.seats, self.chain, *descent)
         self.leadership.teach(self.goal.wanted)
-        self.reign, self.election = self.reign or term, None
+        self.leader_term, self.election = self.leader_term or term, None
         self._voting_ticks, self._order_ticks = ELECTION_TIMEOUT_TICKS, 0
         self._mark_sound()
         if lineage == self.chain.change_at(tail).lineage:

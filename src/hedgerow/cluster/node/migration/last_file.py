@@ -1,4 +1,6 @@
-"""The first map is made from the cluster file, so that must still say where an earlier release put the objects."""
+"""Checking the cluster file of a release before 0.7.0. The first map is made from it, so it must still say
+where that release put the objects.
+"""
 
 import os
 from pathlib import Path

@@ -6,16 +6,19 @@ those whose folders or logs have changed. Calls block, and must come from one th
 
 import asyncio
 import os
+import re
 import sqlite3
 import time
 from collections import deque
-from collections.abc import Callable, Mapping
+from collections.abc import Callable, Iterator, Mapping
 from concurrent.futures import ThreadPoolExecutor
 from contextlib import suppress
+from pathlib import Path
 from typing import TypeVar, TypeVarTuple
 
 import msgspec
 import numpy as np
+from xxhash import xxh3_64_hexdigest
 
 from hedgerow.cluster.map.record import Map
 from hedgerow.cluster.replicas.catalog_file import CatalogFile, Epoch, Summary
@@ -35,17 +38,18 @@ from hedgerow.cluster.replicas.names import (
     unpack,
     without,
 )
-from hedgerow.cluster.replicas.repair.drops import Drops
-from hedgerow.cluster.replicas.repair.duties import are_in_place, era_of
+from hedgerow.cluster.replicas.repair.plans import are_in_place, era_of
 from hedgerow.storage import own_files
-from hedgerow.storage.coding.keys import KEY, name_of
-from hedgerow.storage.object_logs.drop_behind import DropBehind
+from hedgerow.storage.coding.fragments import KEY, name_of
 from hedgerow.storage.object_logs.listing import LOG
 from hedgerow.storage.object_logs.records import LARGEST_BYTES
+from hedgerow.storage.object_logs.writes import DropBehind
 from hedgerow.storage.objects import EPOCH, epoch_of
 from hedgerow.storage.syncing import sync_folder
 from hedgerow.util.tasks import Cache
 
+T = TypeVar("T")
+Ts = TypeVarTuple("Ts")
 CACHED_BYTES = 64 << 20
 _ARRAY_BYTES = 300
 RELISTED_ENTRIES = 10_000
@@ -67,9 +71,6 @@ EMPTIED = "emptied"
 """This note says that the disk is new, or has lost objects. It stays until the node is whole."""
 NO_EPOCH = 1 << 32
 _NO_FOLDER = b""
-
-T = TypeVar("T")
-Ts = TypeVarTuple("Ts")
 
 
 class CopiesLost(Exception):
@@ -395,3 +396,38 @@ class CatalogThread:
         self._thread.shutdown(cancel_futures=True)
         if self._catalog:
             self._catalog.close()
+
+
+# ------------------------------------------------------------------------------------------------------------
+# Orders to drop fragments, which a node's `blobs` role leaves for its keeper. One that is lost is given again.
+
+_ORDER = re.compile(r"[0-9]+-[0-9a-f]{16}")
+"""The version of the map, and the checksum of the keys in the file."""
+
+
+class Drops:
+    def __init__(self, notes: Path) -> None:
+        self._folder = notes / "drops"
+
+    def order(self, version: int, keys: list[str]) -> None:
+        """Several processes leave orders at once, so each draft has a name of its own."""
+        self._folder.mkdir(parents=True, exist_ok=True)
+        draft, data = self._folder / f"new-{os.urandom(8).hex()}", "\n".join(keys).encode()
+        try:
+            draft.write_bytes(data)
+            draft.replace(self._folder / f"{version}-{xxh3_64_hexdigest(data)}")
+        finally:
+            draft.unlink(missing_ok=True)
+
+    def take(self, version: int) -> Iterator[str]:
+        """The keys to drop under this map. Under a newer map than an order's, others may have counted on them."""
+        for path in own_files.files(self._folder, _ORDER):
+            ordered_at, checksum = path.name.split("-")
+            data = path.read_bytes()
+            path.unlink()
+            if is_current(int(ordered_at), version) and xxh3_64_hexdigest(data) == checksum:
+                yield from data.decode().split()
+
+
+def is_current(ordered_at: int, version: int) -> bool:
+    return ordered_at >= version

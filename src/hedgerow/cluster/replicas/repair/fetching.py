@@ -11,17 +11,17 @@ from itertools import compress
 
 from hedgerow.cluster.calls.peers import Peers
 from hedgerow.cluster.replicas.disk import Disk
-from hedgerow.cluster.replicas.haste import give_way
 from hedgerow.cluster.replicas.names import Entries, batches, joined, lengths_of, unpack
 from hedgerow.cluster.replicas.repair.catalog import Catalog, CatalogThread
 from hedgerow.cluster.replicas.repair.census import unheard
 from hedgerow.cluster.replicas.repair.making import Maker, sound
 from hedgerow.cluster.replicas.repair.messages import MAKE
+from hedgerow.cluster.replicas.repair.placing import LEAST_ROOM_BYTES
 from hedgerow.cluster.replicas.repair.plans import decoding
-from hedgerow.cluster.replicas.repair.rooms import LEAST_ROOM_BYTES
+from hedgerow.cluster.replicas.throttle import give_way
 from hedgerow.cluster.settings.config import Node
 from hedgerow.errors import Unavailable
-from hedgerow.storage.coding.keys import name_of
+from hedgerow.storage.coding.fragments import name_of
 from hedgerow.util.tasks import map_limited
 
 BATCHES_AT_ONCE = 8
@@ -126,7 +126,7 @@ class Fetcher:
         map = self._peers.live.map
         sightings = await self._maker.look(map, sorted({name_of(key) for key in keys}))
         are_many = len(keys) + len(self._disk.wanted()) > MOST_PUT_OFF
-        away = {it.id for it in map.witnesses() if it.is_away}
+        away = {it.id for it in map.possible_holders() if it.is_away}
         for key in keys:
             sighting = sightings[name := name_of(key)]
             if sighting.is_deleted and not decoding(sighting.holdings):

@@ -33,9 +33,9 @@ from hedgerow.cluster.replicas.names import (
 )
 from hedgerow.cluster.replicas.repair.catalog import Catalog, CatalogThread
 from hedgerow.cluster.replicas.repair.census import Census, unheard, within
-from hedgerow.cluster.replicas.repair.duties import NOWHERE, era_of, positions, zone_positions
 from hedgerow.cluster.replicas.repair.fetching import Fetcher
 from hedgerow.cluster.replicas.repair.messages import FEED, LIST, FeedPage, FeedRequest, ListRequest
+from hedgerow.cluster.replicas.repair.plans import NOWHERE, era_of, positions, zone_positions
 from hedgerow.cluster.replicas.rounds import BACKLOG_SECONDS
 from hedgerow.cluster.replicas.stragglers import Stragglers
 from hedgerow.cluster.replicas.writing import RESTART_SECONDS

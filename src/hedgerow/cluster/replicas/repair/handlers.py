@@ -7,21 +7,18 @@ from itertools import groupby
 from hedgerow.cluster.calls.peers import Peers
 from hedgerow.cluster.calls.serving import Handler
 from hedgerow.cluster.replicas.disk import Disk
-from hedgerow.cluster.replicas.haste import MAKE_WAY, make_way
 from hedgerow.cluster.replicas.repair import messages
-from hedgerow.cluster.replicas.repair.census import list_page
-from hedgerow.cluster.replicas.repair.drops import Drops
-from hedgerow.cluster.replicas.repair.feed import Feed
-from hedgerow.cluster.replicas.repair.making import Maker, sound
+from hedgerow.cluster.replicas.repair.catalog import Drops
+from hedgerow.cluster.replicas.repair.census import Feed, list_page
+from hedgerow.cluster.replicas.repair.making import Maker, Sharer, sound
 from hedgerow.cluster.replicas.repair.messages import Gift, Receipt, Versioned
-from hedgerow.cluster.replicas.repair.placing import digest
-from hedgerow.cluster.replicas.repair.rooms import rooms_of
-from hedgerow.cluster.replicas.repair.sharing import Sharer
+from hedgerow.cluster.replicas.repair.placing import digest, rooms_of
+from hedgerow.cluster.replicas.throttle import MAKE_WAY, make_way
 from hedgerow.errors import Unavailable
-from hedgerow.storage.coding.keys import name_of
-from hedgerow.storage.cold import putting_cold
+from hedgerow.storage.coding.fragments import name_of
 from hedgerow.storage.objects import epoch_of
 from hedgerow.storage.reserve import using_reserve
+from hedgerow.storage.urgency import putting_cold
 
 BUSY_SECONDS = 0.5
 """A node counts as busy for this long after a user's put or read."""

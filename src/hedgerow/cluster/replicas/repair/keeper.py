@@ -16,19 +16,18 @@ from msgspec.structs import replace
 from hedgerow.cluster.calls.peers import Peers
 from hedgerow.cluster.map.record import Map
 from hedgerow.cluster.replicas.disk import Disk
-from hedgerow.cluster.replicas.haste import give_way
 from hedgerow.cluster.replicas.messages import Cursor, Progress
 from hedgerow.cluster.replicas.names import lengths_of, unpack
 from hedgerow.cluster.replicas.repair.catalog import EMPTIED, NO_EPOCH, Catalog, CatalogThread
-from hedgerow.cluster.replicas.repair.duties import era_of
 from hedgerow.cluster.replicas.repair.fetching import Fetcher
 from hedgerow.cluster.replicas.repair.following import Follower
 from hedgerow.cluster.replicas.repair.making import Maker, encoded
 from hedgerow.cluster.replicas.repair.mover import Mover
-from hedgerow.cluster.replicas.repair.plans import decoding
-from hedgerow.cluster.replicas.repair.roll_call import Published, review_forfeited
+from hedgerow.cluster.replicas.repair.placing import Published, review_forfeited
+from hedgerow.cluster.replicas.repair.plans import decoding, era_of
+from hedgerow.cluster.replicas.throttle import give_way
 from hedgerow.errors import Unavailable
-from hedgerow.storage.coding.keys import name_of
+from hedgerow.storage.coding.fragments import name_of
 from hedgerow.storage.objects import Damaged, Lost, epoch_of
 from hedgerow.util.tasks import side_by_side
 
@@ -229,7 +228,7 @@ class Keeper:
                 ):
                     self._disk.losses.note(name)
             except Unavailable:
-                if self._live.map.witnesses():  # No proof will come while they are silent.
+                if self._live.map.possible_holders():  # No proof will come while they are silent.
                     await self._note_if_torn(key)
                 raise
             else:

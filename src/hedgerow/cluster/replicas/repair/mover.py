@@ -21,7 +21,6 @@ from hedgerow.cluster.calls.peers import Peers
 from hedgerow.cluster.map import changes
 from hedgerow.cluster.map.record import LEAST_OWNERS, SLOTS, Layout, Map
 from hedgerow.cluster.replicas.disk import Disk
-from hedgerow.cluster.replicas.haste import give_way
 from hedgerow.cluster.replicas.messages import MARKS, PUT_MARK, STATUS, Effect, NodeStatus, Walked
 from hedgerow.cluster.replicas.names import (
     END,
@@ -39,18 +38,16 @@ from hedgerow.cluster.replicas.names import (
     unpack,
 )
 from hedgerow.cluster.replicas.placement import slot_of
-from hedgerow.cluster.replicas.repair import plans, roll_call
+from hedgerow.cluster.replicas.repair import placing, plans
 from hedgerow.cluster.replicas.repair.catalog import Catalog, CatalogThread
 from hedgerow.cluster.replicas.repair.census import Census, unheard
-from hedgerow.cluster.replicas.repair.duties import positions
 from hedgerow.cluster.replicas.repair.making import Maker
 from hedgerow.cluster.replicas.repair.messages import LIST, ListRequest
-from hedgerow.cluster.replicas.repair.placing import Left, Placer
-from hedgerow.cluster.replicas.repair.plans import Holdings, fragment_at
-from hedgerow.cluster.replicas.repair.roll_call import Missed, Published
+from hedgerow.cluster.replicas.repair.placing import Left, Missed, Placer, Published
+from hedgerow.cluster.replicas.repair.plans import Holdings, fragment_at, positions
+from hedgerow.cluster.replicas.throttle import give_way
 from hedgerow.errors import InvalidInput, Unavailable
-from hedgerow.storage.coding.fragments import HEADER_BYTES
-from hedgerow.storage.coding.keys import held_of, name_of
+from hedgerow.storage.coding.fragments import HEADER_BYTES, held_of, name_of
 from hedgerow.storage.coding.pieces import Cut
 from hedgerow.util.tasks import map_limited, side_by_side
 
@@ -213,7 +210,9 @@ class Mover:
         )
         heard = {id for id, page in pages.items() if page.whole and page.version >= map.version}
         are_few = any(len(unheard(map, layout, heard)) > layout.f for layout in map.layouts[:-1])
-        if are_few or any(it.stays and not it.is_away and it.id not in heard for it in map.witnesses()):
+        if are_few or any(
+            it.stays and not it.is_away and it.id not in heard for it in map.possible_holders()
+        ):
             raise Unavailable("too few machines are whole to tell what there is to move")
         return Census.of(map, {id: page for id, page in pages.items() if page.version >= map.version})
 
@@ -263,7 +262,7 @@ class Mover:
     async def _leaves_nothing(self, map: Map, statuses: Mapping[str, NodeStatus]) -> bool:
         """Whether this mover knows that the leaving machines take no last copy along. In doubt, the mover with the
         first id runs the final check."""
-        if not (self._published and roll_call.is_due(map)) or self._cleared == map.layout.since:
+        if not (self._published and placing.is_due(map)) or self._cleared == map.layout.since:
             return True
         if self._live.me.id != min(
             (id for id, it in statuses.items() if it.version == map.version), default=""
@@ -273,7 +272,7 @@ class Mover:
             began, team = time.monotonic(), await self._team(map)
             await self._pass_on_marks(map)  # It may be an operator who ends the move.
             try:
-                missed = await roll_call.call_roll(map, team, self._published, self._maker, self._placer)
+                missed = await placing.call_roll(map, team, self._published, self._maker, self._placer)
             except Unavailable as error:
                 logger.warning("cannot tell yet whether the move would lose anything: %s", error)
                 missed = Missed(stuck=1)

@@ -9,7 +9,7 @@ from hedgerow.api.outcomes import Commit
 from hedgerow.engine.cells.value_revisions import Side
 from hedgerow.engine.core import Engine
 from hedgerow.engine.graph.version import Version
-from hedgerow.engine.operations.commit_ids import is_collected
+from hedgerow.engine.operations.directory import is_collected
 from hedgerow.engine.operations.operation import writers
 from hedgerow.engine.rules.rulings import Step
 from hedgerow.format import notes

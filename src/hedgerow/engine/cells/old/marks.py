@@ -15,12 +15,10 @@ from hedgerow.engine.cells import lookup
 from hedgerow.engine.cells.lookup import Found
 from hedgerow.engine.cells.old.formats import not_by_reverts, notes_among
 from hedgerow.engine.core import Engine
-from hedgerow.engine.graph.switches import Switches
-from hedgerow.engine.graph.version import Version
-from hedgerow.engine.rules import rulings, stored_cells, timings
+from hedgerow.engine.graph.version import Switches, Version
+from hedgerow.engine.rules import questions, rulings, stored_cells
 from hedgerow.engine.rules.merge_rules import NAME_BYTES, Cell, Namer
-from hedgerow.engine.rules.rulings import Step
-from hedgerow.engine.rules.shapes import Input
+from hedgerow.engine.rules.rulings import Input, Step
 from hedgerow.format import notes
 from hedgerow.format.claims import I64, Claims, distinct, grouped, joined
 from hedgerow.util.tasks import offload
@@ -37,7 +35,7 @@ async def steps_for(
 ) -> list[Step]:
     is_revised = found.revisions != 0
     work_bytes = int(np.count_nonzero(is_revised)) * rulings.WORK_BYTES
-    unmarked = await offload(work_bytes, timings.unmarked_removals, steps, is_revised)
+    unmarked = await offload(work_bytes, questions.unmarked_removals, steps, is_revised)
     yielding = await _yielding(engine, {time for times in unmarked for time in times})
     by_marks: dict[tuple[bool, ...], list[I64]] = {}
     for times, at in unmarked.items():
@@ -55,8 +53,8 @@ async def _yielding(engine: Engine, times: Collection[int]) -> set[int]:
 
 
 def _mark(marks: tuple[bool, ...], cell: Cell, _: Namer) -> Cell:
-    """There is a mark for each of the cell's `timings.unmarked_removals`."""
-    by_time = dict(zip(timings.unmarked(cell), marks, strict=True))
+    """There is a mark for each of the cell's `questions.unmarked_removals`."""
+    by_time = dict(zip(questions.unmarked(cell), marks, strict=True))
     removals = {
         name: replace(each, withdraws=each.withdraws or by_time[each.time])
         for name, each in cell.removals.items()

@@ -16,9 +16,9 @@ from hedgerow.api.outcomes import Commit
 from hedgerow.engine.cells import lookup
 from hedgerow.engine.core import Engine
 from hedgerow.engine.graph.version import Version
-from hedgerow.engine.operations.commit_ids import is_collected
+from hedgerow.engine.operations.directory import is_collected
 from hedgerow.engine.operations.operation import writers
-from hedgerow.engine.rules import questions, rulings, timings
+from hedgerow.engine.rules import questions, rulings
 from hedgerow.engine.rules.merge_rules import Cell, Namer
 from hedgerow.engine.rules.rulings import Step
 from hedgerow.format.claims import I64, POSITION_BITS, Claims, Mask, distinct, joined
@@ -64,9 +64,9 @@ def _may_be_overruled(steps: list[Step], count: int) -> Mask:
 
 
 async def _ask(
-    question: timings.Question, ours: list[Step], theirs: list[Step], asked: Mask
-) -> timings.ByTimes:
-    return await offload(int(asked.sum()) * rulings.WORK_BYTES, timings.ask, question, ours, theirs, asked)
+    question: questions.Question, ours: list[Step], theirs: list[Step], asked: Mask
+) -> questions.ByTimes:
+    return await offload(int(asked.sum()) * rulings.WORK_BYTES, questions.ask, question, ours, theirs, asked)
 
 
 def _if_overruled(cell: Cell, _: Cell, __: Namer) -> list[int]:

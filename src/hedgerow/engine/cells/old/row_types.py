@@ -17,8 +17,7 @@ from hedgerow.engine.data.segments import Types
 from hedgerow.engine.graph.version import Version
 from hedgerow.engine.operations.operation import writers
 from hedgerow.engine.rules.merge_rules import NAME_BYTES, Cell, Namer, Removal
-from hedgerow.engine.rules.rulings import Step
-from hedgerow.engine.rules.shapes import Input
+from hedgerow.engine.rules.rulings import Input, Step
 from hedgerow.engine.rules.stored_cells import REMOVED_BYTES
 from hedgerow.format.claims import I64, POSITION_BITS, Claims, Matches, distinct
 from hedgerow.format.records import ROW_PRODUCER

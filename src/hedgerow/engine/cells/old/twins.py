@@ -1,4 +1,5 @@
-"""Formats 1 and 2 named each replacement at random, so one that was made twice has two names (law 4).
+"""Recognising a replacement that two branches both made. Formats 1 and 2 named each at random, so it has two
+names, though law 4 counts it once.
 
 The values that each side went through tell which are the same.
 """
@@ -16,8 +17,7 @@ from hedgerow.engine.cells import value_revisions
 from hedgerow.engine.cells.value_revisions import NAMES, PAST, Cells, Side
 from hedgerow.engine.rules import rulings
 from hedgerow.engine.rules.merge_rules import NAME_BYTES, Cell, Namer, are_equal
-from hedgerow.engine.rules.rulings import Step
-from hedgerow.engine.rules.shapes import Input
+from hedgerow.engine.rules.rulings import Input, Step
 from hedgerow.engine.rules.stored_cells import split
 from hedgerow.format.claims import I64
 
