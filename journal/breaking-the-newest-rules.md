@@ -54,3 +54,11 @@ A premise on the count of rows would fail as often, and miss an import that a re
 - HTML in UTF-32, or in UTF-16 with no mark, a bare JSON string, and any page under a suffix such as `.mp4` are stored, and named as of unknown length.
 - Times inside other nested columns, such as Whisper's `segments`, are stored as given. Nothing here reads them.
 - A review with `prefer` that still has a conflict shows no changes. Its docstring now says so.
+
+## The scripts of earlier bugs
+
+They were run on `f01673ac`, before the remedies above, and one showed a new fault: `emptied_successor_takes_itself_for_retired`. Nothing served for 90 s.
+The power was cut just as a replacement ended, and the maps on the disks still had the forerunner as *retiring*. The empty node had started first, under that id, and looked for another only once it was absent or retired.
+Now it looks whenever a successor has taken its name, and marks no folder meanwhile. The cause comes from the status and from reading, and a test forces that map.
+
+Two others that end with status 1 meet rulings. `wrong_clock_spoils_time_travel` is refused, and `killed_worker_costs_two_batches` costs the two batches that the manual now allows, or one with `overlap=False`.

@@ -160,6 +160,25 @@ def test_an_empty_folder_is_not_marked_with_the_id_of_a_retired_forerunner(tmp_p
     assert not node._folder.has_joined()
 
 
+@pytest.mark.parametrize("state", ["active", "retiring"])
+def test_an_empty_folder_is_the_successors_before_its_forerunner_has_retired(tmp_path, state):
+    cluster, map = grown(tmp_path, state)
+    *others, old = map.machines
+    machines = *others, replace(old, name="d" + changes.REPLACED), replace(old, id="d+new", state="active")
+    node = object.__new__(supervisor._Supervisor)
+    node._cluster, node._me, node._founding = cluster, cluster.node("d"), None
+    node._live, node._folder = SimpleNamespace(map=replace(map, machines=machines)), Folder(cluster, node._me)
+
+    async def main():
+        tasks = [asyncio.create_task(it) for it in (node._keep_folder(), node._await_other_identity())]
+        await asyncio.sleep(0)
+        tasks[0].cancel()
+        return tasks[1].result()
+
+    assert asyncio.run(main()).id == "d+new"
+    assert not node._folder.has_joined()
+
+
 def test_a_second_node_is_refused_the_folder_until_the_first_has_ended(tmp_path):
     with FolderLock(tmp_path), pytest.raises(InvalidInput, match="another node is running"):
         FolderLock(tmp_path)

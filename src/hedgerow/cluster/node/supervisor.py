@@ -159,11 +159,17 @@ class _Supervisor:
 
     async def _await_other_identity(self) -> Node:
         while (found := self._placed()) == self._me and self._state() != "retired":
-            if not self._state() and (found := admission.identify(self._me, self._live.map)) != self._me:
+            if (found := self._identified()) != self._me:
                 return found
             await asyncio.sleep(_POLL_S)
         await self._copies.save()  # The folder is then refused, even if no other node answers.
         return admission.identify(found, self._live.map)
+
+    def _identified(self) -> Node:
+        """With an empty folder, it may have started under an id that the map lacks, or that of a replaced machine."""
+        machine = self._live.map.machine(self._me.id)
+        is_doubtful = not machine or machine.name.endswith(changes.REPLACED)
+        return admission.identify(self._me, self._live.map) if is_doubtful else self._me
 
     def _placed(self) -> Node:
         """The machine that this node is. With an empty folder, it may have started under the id of the founder that
@@ -215,7 +221,8 @@ class _Supervisor:
         there. A founder's folder is marked by its journal."""
         while not self._folder.has_joined():
             is_listed = self._live.map.version and self._state() not in (None, "retired")
-            if is_listed and self._placed() == self._me and not (self._founding and self._is_member()):
+            is_itself = is_listed and self._placed() == self._me == self._identified()
+            if is_itself and not (self._founding and self._is_member()):
                 with contextlib.suppress(OSError):
                     self._folder.mark_joined()
                     break
