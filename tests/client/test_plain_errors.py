@@ -47,7 +47,7 @@ def test_a_host_that_is_no_name_is_refused(host):
 
 
 def test_a_function_is_refused_as_a_filter_while_its_module_is_imported(tmp_path):
-    (tmp_path / "history.py").write_text(
+    (tmp_path / "job.py").write_text(
         "import hedgerow.filters\ndef keep(row): ...\nhedgerow.filters.parse(keep)"
     )
     done = subprocess.run(

@@ -173,7 +173,7 @@ def run(rows):
 @pytest.mark.parametrize("bad", [21, 23], ids=["inside its batch", "at its end"])
 def test_a_fn_that_refuses_any_sample_that_it_has_had_loses_no_sound_one(store, address, n, tmp_path, bad):
     load(store, n.main, 32)
-    (tmp_path / "history.py").write_text(OVERWRITES_NOTHING.format(bad=bad))
+    (tmp_path / "job.py").write_text(OVERWRITES_NOTHING.format(bad=bad))
     arguments = f"-m hedgerow enrich {n.main} --producer p --keys y --fn job:run --batch-size 8".split()
     how = {"env": environment(address, tmp_path), "cwd": tmp_path, "timeout": 200}
     done = subprocess.run([sys.executable, *arguments], capture_output=True, text=True, **how)
