@@ -277,6 +277,7 @@ Leads that changed nothing are in [leads-losses](leads-losses.md), [leads-merges
 | [breaking-the-newest-rules](breaking-the-newest-rules.md) | What broke in the rules for sources, times, text and founding, and in the newest features. | Record |
 | [recorded-check-of-090](recorded-check-of-090.md) | Crowds under faults, aimed at rounds and the stored index, judged against the promises. | Record |
 | [recorded-check-of-080](recorded-check-of-080.md) | Recorded loads under faults, judged against the promises. | Record |
+| [checks-of-the-090-release](checks-of-the-090-release.md) | Stores of every earlier format, 0.8.0's manual, and installs from a wheel and from git. | Record |
 | [checks-of-the-080-release](checks-of-the-080-release.md) | Installs from a wheel and from git, and the examples of 0.7.0's manual. | Record |
 | [cost-of-the-fixes-in-080](cost-of-the-fixes-in-080.md) | The main job is level, and undoing costs more. | Record |
 | [a-writes-bytes](a-writes-bytes.md) | A write keeps its pages, fronts are filled further, and Python's collector rests. | Stands |
