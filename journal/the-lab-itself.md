@@ -27,3 +27,7 @@ The slow start is mostly the clients': the fronts' logs show them waiting for up
 
 **Six machines were then emptied,** at 1.24 billion rows and 100 cycles a second, with all killed and caches dropped. Cycles resumed after about 20 s, with no wrong answer, but stopped again for 12 s.
 [The warden had taken the copying holders for stuck](the-first-answer-after-a-loss.md). Our probe of single calls was still preparing when the power went, and gave nothing.
+
+## The release
+
+**The questions.** After the last change: does the loss of the leader still slow merges, how long is the pause after a real loss of power under load, and what is the rate beside 0.8.0, in turn, three times? The same machines are needed as before.
