@@ -62,3 +62,12 @@ The power was cut just as a replacement ended, and the maps on the disks still h
 Now it looks whenever a successor has taken its name, and marks no folder meanwhile. The cause comes from the status and from reading, and a test forces that map.
 
 Two others that end with status 1 meet rulings. `wrong_clock_spoils_time_travel` is refused, and `killed_worker_costs_two_batches` costs the two batches that the manual now allows, or one with `overlap=False`.
+
+Of 308 scripts, 289 were right. Nine more are the ones that have no verdict by design, and one meets the refusal of doubtful words. The rest:
+
+| script | result |
+| --- | --- |
+| `objects_of_a_dead_machine_are_called_absent` | **Not mended.** With one machine of five off and two emptied, `check` gave no answer in 200, 240 and 700 s, on busy cores. 0.8.0 named the silent machine after 181 s, in one run. By reading, each front that the client turns to may begin the 60 s anew. |
+| The two with a fast clock | No node started under plain libfaketime. With the `clock_nanosleep` of `faults/clocks.py`, the one that was tried again was right. |
+| `enrich_command_gives_up_before_it_splits_a_batch` | It needs three free cores, and timed out on two busy ones. |
+| Two of `bounds`, about moves | They outlasted their turn of 240 s. |
