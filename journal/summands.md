@@ -25,6 +25,8 @@ So the holder adds pads, and the result is a *summand*. The k holders stand in a
 - No byte crosses between nodes, and a summand is read as any other range is. The load spreads over all the living holders, where one decoder took it all.
 - A holder that lacks the fragment says so, and the client turns to a decoder for that object. The chunk's checksum judges the sum, as it does every read.
 
+A holder does not check the columns that it reads. So a sum over a fragment whose sector has been zeroed shows the columns that were lost there, as a decoder's answer would. That needs a damaged disk, and lasts until repair.
+
 The simulator checks that each sum is the granted range, and that no summand comes bare. It asks for arbitrary sets of numbers too, and catches a planted bug that leaves out the pads.
 
 The pads first came from AES-CTR, at 105 µs for a clip. GCM without its tag is the same XOR, and takes 39 in the OpenSSL of `cryptography`. The table above has CTR.
