@@ -2,6 +2,7 @@
 
 import asyncio
 import os
+from random import Random
 
 from replica_world import simulate
 from test_coded_objects import FIVE, without_repair
@@ -19,7 +20,7 @@ def test_puts_with_time_to_spare_share_a_write_and_one_with_none_takes_them_alon
 
         async def put_at(seconds, spare_seconds):
             await asyncio.sleep(seconds)
-            await objects.start_puts({object_name(1, data := os.urandom(100)): data}, spare_seconds)
+            await objects.start_puts({object_name(1, data := Random(seconds).randbytes(100)): data}, spare_seconds)
 
         await asyncio.gather(*map(put_at, [0, 1, 2, 10, 11, 20, 21], [5, 9, 9, 5, 0, 5, 1]))
         assert [round(it - began) for it in times] == [5, 11, 22]
@@ -70,7 +71,7 @@ def test_what_is_out_of_place_waits_for_the_end_of_a_peak_but_not_for_ever():
         assert mover.PEAK_TIDY_REST_SECONDS < await misplace() < 3 * mover.PEAK_TIDY_REST_SECONDS
         world.loop.call_later(10, writing.cancel)
         assert await misplace() < 40
-        for data in map(os.urandom, [10] * 20):
+        for data in map(Random(0).randbytes, [10] * 20):
             await world.machines["a"].objects.put(object_name(3, data), data)
         writing = asyncio.ensure_future(write())  # In an old epoch, as repair does.
         await asyncio.sleep(25)

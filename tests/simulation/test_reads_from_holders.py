@@ -242,7 +242,7 @@ def moves(site):
     storm.wait(3)
     site.open_fronts()
     counts = storm.read_all()
-    if counts["left"] or counts["relayed"]:
+    if counts["left"] or counts["relayed"] or counts["summands"]:
         raise Broken(f"after the move, a read took detours: {counts}")
 
 
@@ -259,7 +259,8 @@ def test_plans_need_no_front_while_two_holders_are_gone(seed):
     with five_nodes(seed) as site:
         readers = Readers(site)
         counts = readers.read_all()
-        assert counts["done"] == 1 and counts["misdirected"] and not counts["relayed"]
+        assert counts["done"] == 1 and counts["misdirected"]
+        assert not counts["relayed"] and not counts["summands"]
         assert readers.read_all() == {"done": 1}
         dead, paused = readers.random.sample(list(site.fronts), 2)
         site.run(dead.crash())
