@@ -291,9 +291,9 @@ def test_any_summands_that_are_served_give_just_the_granted_range(seed):
         assert site.counts["summands"] and site.counts["misdirected"]
 
 
-@pytest.mark.parametrize("seed", SEEDS)
+@pytest.mark.parametrize(("seed", "is_any"), [(0, True), *product(SEEDS, [False])])
 def test_a_paused_holder_is_left_before_it_counts_as_failed_and_is_asked_again_once_it_answers(
-    seed, monkeypatch
+    seed, is_any, monkeypatch
 ):
     with five_nodes(seed) as site:
         readers, left = Readers(site), []
@@ -301,7 +301,7 @@ def test_a_paused_holder_is_left_before_it_counts_as_failed_and_is_asked_again_o
         monkeypatch.setattr(site.nodes, "note_failure", lambda *_: left.append("failed"))
         doubt = site.nodes.doubt
         monkeypatch.setattr(site.nodes, "doubt", lambda node: left.append(node.address[0]) or doubt(node))
-        paused = readers.holder_of_a_piece()
+        paused = readers.random.choice(list(site.fronts)) if is_any else readers.holder_of_a_piece()
         paused.paused_until = site.world.loop.now + 5
         counts = readers.read_all()
         assert counts["done"] == 1 and counts["summands"] and set(left) == {paused.node.host}
