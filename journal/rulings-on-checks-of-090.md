@@ -151,3 +151,40 @@ Another model, which wrote none of the changes, read what had changed after the 
 | `format/test_stored_names.py` | The three fields of lineage are exempt on purpose, so that reruns keep their identity. |
 | `client/reading/test_queries.py` | **Was looser:** it no longer bounded the bytes that a display moves for a small payload. A player now needs that clip, so the bound is back as one reading of it. |
 | The fix of `suppressed` in `engine/notes/known_reverts.py` | It found no wrong answer in it by reading. |
+
+## The checks that changed with summands, one score for peers and the joins of modules
+
+This is a model's review, by one that wrote none of the changes. It covers every existing test, rig and checker that changed since `f01673ac`.
+No test was deleted, no seed changed, and no skip or expected failure was added. `audit/` and `.ci/` did not change. Paths are under `tests/`, but for the first three.
+
+| file | change | verdict |
+| --- | --- | --- |
+| `.importlinter` | Five exemptions have gone, and a contract is new. | Stricter. |
+| `src/hedgerow/bench/lean.py`, `src/hedgerow/bench/lean_calls.py` | Lean workers leave a node that says it is busy, as the client does. | As strict: their limits and checks of answers stay. It does change which nodes take a benchmark's load. |
+| `faults/later_release.py`, `scripts/get-etcd` | An import, and a path in a comment. | As strict. |
+| `simulation/test_reads_from_holders.py` | A dead holder's ranges are summed, where they were relayed. The paused holder must have a first piece. | **Was looser,** in two ways. A healthy read and one after a move could take the new detour unnoticed, and may not now. The choice among all holders is back, with its old seed, beside the narrower one. The relay has a test of its own. |
+| `simulation/plan_world.py` | It sums the summands before it compares the bytes. | As strict for plain ranges. A summand is checked once all of its range have come, and may never be bare. |
+| `fuzz/test_fuzzed_requests.py` | New requests took the places of `NameCells` and `KeptOut`. | **Was looser:** nodes still serve those two to clients of 0.8.0. They are fuzzed again. A longer list shifts what a seed draws. |
+| `behaviour/test_usage.py` | It measures the refs in every order. | Stricter: the old figures stay, and no order of hashes can hide a fault. |
+| `behaviour/test_large_payloads.py`, `client/test_failed_calls.py`, `simulation/test_uploads.py` | A folder's engine is lent the chunks. Tests of failed parts turn that off. | As strict: the old cases meet the old route, and races and crashes also meet the new one. |
+| `client/reading/test_queries.py` | More cases, and a bound on a display's bytes. | Stricter. |
+| `cluster/node/test_founding.py` | A permit from 100 hours ahead no longer counts. | Changed as the rule demands, which refuses more. One from 23 hours ahead still counts. Since a join, its read-only disk also refuses the supervisor's mark, which is a harsher fault. |
+| `cluster/replicas/test_peer_calls.py` | It notes slow calls itself, since the method that did had no other caller. | As strict: the limits stay. One failed call with no credit left stands for twenty alike. |
+| `cluster/front/test_access_table.py` | The new requests, beside the old ones. | Stricter. |
+| `cluster/front/test_tls.py`, `cluster/replicas/test_redials.py`, `bench/test_bench_lean.py`, `index/test_new_machines.py`, `simulation/test_handing_over_runs.py` | Signatures changed, and some tests are new. | As strict. |
+| `index/index_world.py`, `simulation/replica_world.py` | They order and avoid peers by the real code. | Stricter: a stand-in has gone, and the 10 s stay. |
+| `behaviour/test_withdrawals.py`, `engine/reading/test_cell_names.py`, `format/test_stored_withdrawals.py`, `simulation/test_steps_of_a_copy.py` | They ask the new requests. | As strict. `compatibility/test_old_requests.py` holds each old request to its new one. |
+| `compatibility/versions/0.9.0.txt` | New requests and fields, and a longer request for a range. | As strict: that version is unreleased, and clients of 0.8.0 ask for no ranges. |
+| `format/test_stored_fixture.py` | The fixture of format 6 has a complete lineage. | Stricter: earlier ones must give what they gave. |
+| `format/test_stored_cluster.py`, `format/test_stored_shelves.py` | A stored cluster may have one node, and a helper moved. | As strict, with one new test. |
+| `simulation/test_rounds.py` | A hop's time may be drawn, for a new test. | As strict: the old tests keep the fixed time. |
+| `simulation/test_peaks_of_writes.py` | This review seeded its objects, whose names decided where they lay. | As strict: the simulator's own draws are the same. |
+| `behaviour/test_curating.py`, `client/http/test_dividing_chunks.py`, `client/http/test_nodes.py`, `client/test_pickles.py`, `cluster/journal/test_starved_leaders.py`, `cluster/node/test_who_a_node_is.py`, `corpus/test_corpus_faulty_sources.py`, `corpus/test_moved_clips.py`, `corpus/test_text_in_the_place_of_audio.py` | Only new tests, and their imports. | Stricter. |
+| `engine/data/test_local_pages.py`, `engine/reading/test_skipping.py`, `format/test_specification.py`, `index/test_stored_runs.py`, `simulation/test_cut_links.py`, `storage/test_codec.py` | Only new tests, and their imports. | Stricter. |
+| All others | Imports and names moved with the joins. `test_vigil.py` is now `test_suspend_detector.py`, and `test_haste.py` is `test_repair_throttle.py`. | As strict. |
+
+The smaller joins were read line by line. For the large one, a script compared the tokens of 226 files without their imports, and found only names and the words of comments. The benchmark's definitions are the same but for one name.
+Another script listed, for about 700 patched names, the functions that read each before and after. A join can widen a patch or leave it without a reader.
+The joins widened two: that in `test_founding.py`, and the tiny chunks of `corpus/test_republished_corpora.py`, which now reach one more reader. The patch of `parts.find` in `simulation/test_resumed_checks.py` lost a reader, which the writer that it holds up never reaches.
+
+One fault is older than these changes, and is left. With other seeds than the suite's, `moves` in `test_reads_from_holders.py` finds a relayed range after the move: seed 4 of 6 at `f01673ac`, and seed 2 of 4 since. The bytes are right, and the cause was not sought.

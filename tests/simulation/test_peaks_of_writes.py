@@ -20,7 +20,8 @@ def test_puts_with_time_to_spare_share_a_write_and_one_with_none_takes_them_alon
 
         async def put_at(seconds, spare_seconds):
             await asyncio.sleep(seconds)
-            await objects.start_puts({object_name(1, data := Random(seconds).randbytes(100)): data}, spare_seconds)
+            data = Random(seconds).randbytes(100)
+            await objects.start_puts({object_name(1, data): data}, spare_seconds)
 
         await asyncio.gather(*map(put_at, [0, 1, 2, 10, 11, 20, 21], [5, 9, 9, 5, 0, 5, 1]))
         assert [round(it - began) for it in times] == [5, 11, 22]

@@ -91,7 +91,7 @@ def run(tmp_path, monkeypatch):
 
     def run(story):
         with asyncio.Runner(loop_factory=SimulatedLoop) as runner:
-            for module in rounds, client, rounds, frames:
+            for module in rounds, client, frames:
                 monkeypatch.setattr(module, "monotonic", runner.get_loop().time)
             runner.run(main(story))
 
