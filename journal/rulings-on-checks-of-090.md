@@ -184,6 +184,7 @@ No test was deleted, no seed changed, and no skip or expected failure was added.
 | All others | Imports and names moved with the joins. `test_vigil.py` is now `test_suspend_detector.py`, and `test_haste.py` is `test_repair_throttle.py`. | As strict. |
 
 The smaller joins were read line by line. For the large one, a script compared the tokens of 226 files without their imports, and found only names and the words of comments. The benchmark's definitions are the same but for one name.
+That reading missed one accident: the join had renamed a script that `client/test_plain_errors.py` and `enrich/test_enrich_goes_on.py` write. Both are as they were again, and a comparison of all string literals found no other.
 Another script listed, for about 700 patched names, the functions that read each before and after. A join can widen a patch or leave it without a reader.
 The joins widened two: that in `test_founding.py`, and the tiny chunks of `corpus/test_republished_corpora.py`, which now reach one more reader. The patch of `parts.find` in `simulation/test_resumed_checks.py` lost a reader, which the writer that it holds up never reaches.
 
