@@ -172,3 +172,80 @@ Counters showed that each new path ran. In that same run, at least:
 - Restrictions, quotas, `du`, lineage, reviews, the page and Ray. Buckets, declared zones, copies, links, imports of corpora, and stores and clients of earlier releases.
 - Tokens, backups, wrong clocks, and damaged or full disks, except as the runs of `faults` drew them.
 - `remove(where=)` among racers by a column that changes meanwhile. Filters on types other than integers, floats and text.
+
+# The third check, of the release's last changes
+
+A third model that had written none of the code did the same for the deal of a lost share, the collector's takeover, adaptive rounds, summands, `remove(where=)`, erasing in batches, look-ups by blocks and the new native loops.
+No confirmed write was lost, no answer was wrong, and writes resumed by themselves after every fault. One run failed, because `status` on starved cores never showed all 13 nodes well at once.
+
+## The load
+
+The clients of the first check ran, with the same promises, beside these. In a folder these were killed, paused and cut from power themselves.
+
+| clients | what the record had to show |
+| --- | --- |
+| A crowd, with cycles of 3 to 10,000 rows into one trunk of 0.2 to 1.7 million. Ids have 2 to 90 bytes. | Each write's and merge's counts are the model's, with overlap and rivals. No fork is of an old head. |
+| A reader of that trunk | Counts, five filters, scans, `missing`, and look-ups of 1 to 2,000 scattered ids equal the model at that commit. A pin keeps its digest. |
+| An eraser, on forks of that trunk | The counts and what is left after a detach of the whole key, a removal by filter, and their reverts. Each fork is then force-deleted beside `gc`. |
+| Racers on one trunk | Imports, merges, attaches, detaches and `remove(where=)` give the counts and contents of their order in the log. One filter is on the key that the others change. |
+| A writer and a reader of clips of 8 to 258 KB, and a reader of linked clips | Every byte, also while holders are dead. |
+| A token with no right to a restricted prefix | It never reads, forks, pins, diffs or merges a commit there, by name or id, through any node. One with the right reads it. |
+| A token with a quota | It is refused within 10 s of passing it, and not before. A refused write leaves nothing. |
+
+To the earlier faults it adds clean stops, a leader that is paused for 0.2 s in every 0.28, and a power cut of all that deletes every index. The collector's node was killed, paused, stopped and cut off. From the eighth run on, those faults were aimed at the node of a running full collection.
+
+## Runs
+
+Every run shared its 4 to 12 cores with other work, at a load average of 47 to 154 on 32 cores. In those marked †, three thresholds of the index were lowered, so that a small store stores runs and deals them.
+
+| commit | nodes | crowd | faults | records | verdict |
+| --- | --- | --- | --- | --- | --- |
+| `15a17cef` † | A folder | 8 | 3 | 1,847 | No violation. The checker then crashed while it planted wrong records, in a trunk that this load leaves empty. |
+| `15a17cef` † | 3 | 32 | 2 | 2,745 | Pass |
+| `15a17cef` † | 5 | 48 | 13 | 67,862 | Pass |
+| `15a17cef` † | A folder | 8 | 8 | 9,954 | Pass. 22 wrong records were planted, and all were caught. |
+| `15a17cef` † | 3 | 32 | 13 | 24,089 | Pass |
+| `97f161de` | 5 | 48 | 9 | 9,802 | Pass |
+| `97f161de` | A folder | 8 | 11 | 4,513 | Pass |
+| `97f161de` † | 3 | 16 | 6 | 7,683 | Pass |
+| `97f161de` † | 13 | 32 | 2 | 16,225 | **Fail:** for 200 s `status` never allowed all six failures. The clients' record was right. |
+| `97f161de` † | 13 | 32 | 6 | 15,486 | Pass. It has the same seed and limits, and was run to record each `status`. |
+| `97f161de` † | 3, with objects in Garage, and two replacements | 16 | 3 | 11,760 | Pass |
+
+`97f161de` was frozen for the release. Not listed is one start that failed on the checker's own import.
+Counters around the functions gave these lower bounds.
+
+| path | five nodes at `15a17cef` | the first four clusters at `97f161de` |
+| --- | --- | --- |
+| The leader rested for a beat | 10,461 | 3,923 |
+| A call left in a round of the beat | 97,205 | 18,184 |
+| The index was asked on a beat | 43,386 | 36,827 |
+| A write landed by the plain path | 5,451 | 3,444 |
+| A share's slots were dealt | 36 | 140 |
+| A holder passed a question to another | 254 | 247 |
+| The log's tail was read ahead | 86 | 325 |
+| A collector found the one whose turn it was silent | 14 | 20 |
+| A stopping process gave up its leases | 4 | 8 |
+| A starved leader was told to resign | 1 | 34 |
+| A second home answered a call | 26 | 102 |
+| A range was asked for as summands | 1,877 | 945 |
+| Rows were removed by a filter | 74 | 63 |
+| A batch of values was erased | 99 | 161 |
+| Pages were loaded natively | 11,331 | 12,310 |
+| 256 numbers or more were sorted | 118 | 165 |
+
+## Findings
+
+- **On starved cores, `status` counts well nodes as failed.** A supervisor has 1 s to give its state and 2 s to give its usage, and a node that misses either is a failure. The failed run ended with one such node, which served, led the journal, and answered a direct call just after.
+  That run kept only its last `status`. In the next, `status` took 2 s or more whenever it named a supervisor, and named different ones from call to call. So we take it for starvation, as in the first check. Usage lists every connection of the host, which 13 nodes shared here.
+  It errs on the safe side, and is not fixed. A late answer about usage alone need not count as a failure.
+- **`gc()` seldom ended among faults.** With one every 10 to 30 s, each longer run had a call of 127 to 250 s. So few full collections ran to their end beside forced deletes. Every call was answered, and each last `check` found nothing missing, damaged or orphaned.
+  In the failed run a call went on for 180 s after the last fault, and the next took 31 s. A restore of one row took 61 s there, in about 300 calls between nodes of up to 0.6 s each.
+- Merges stopped for over 3 s only around a power cut of all, or once for 3.1 s on the starved 13 nodes. After such a cut it was 4 to 6 s at `15a17cef`, and up to 16 s on the more crowded cores of the later runs.
+- No node's log that was read had an error or a traceback.
+
+## Not judged
+
+- Timings, rates and costs. No trunk passed 1.7 million rows, so shares were tens of megabytes and the log's tails short. Every disk was a loop device in memory.
+- Growing and retiring, declared zones, wrong clocks, damaged or full disks, backups, copies, upgrades, `du`, and links to a bucket.
+- The vector routines for processors other than this machine's.
