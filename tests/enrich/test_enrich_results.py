@@ -14,6 +14,7 @@ import pyarrow.compute as pc
 import pytest
 from enrich_rig import assert_doubled, double, ids, load, missing, once
 
+import hedgerow
 from hedgerow import EnrichmentFailed, EnrichmentReport, NotFound, Unauthorized
 from hedgerow.client.session import Session
 
@@ -365,9 +366,23 @@ def test_with_overlap_fn_works_beside_the_last_commit_and_no_earlier_one(store, 
         return double(rows)
 
     monkeypatch.setattr(Session, "operate", once_fn_has_the_next)
+    monkeypatch.setattr(time, "thread_time", lambda: 0)  # On a slow machine, `fn` would count as computing.
     assert store.enrich(n.main, "p", ["y"], fn, batch_size=10).committed == 50
     assert saved == [0, 0, 10, 20, 30]
     assert_doubled(store, n.main)
+
+
+def test_in_a_folder_no_commit_runs_behind_a_fn_that_computes(tmp_path, monkeypatch):
+    load(store := hedgerow.connect(tmp_path), "main", 30)
+    saved = []
+
+    def fn(rows):
+        saved.append(store.snapshot("main").count("p/y"))
+        return double(rows)
+
+    monkeypatch.setattr(time, "thread_time", lambda: 1000 * len(saved))
+    store.enrich("main", "p", ["y"], fn, batch_size=10)
+    assert saved == [0, 10, 20]
 
 
 @pytest.mark.parametrize("count", [10, 50])
