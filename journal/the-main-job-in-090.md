@@ -23,7 +23,7 @@ $B --processes 12 --nodes 3 --cores 6 --saturate 144  # against the first versio
 ```
 
 A † marks a run past the limits: 1 s for the merge's p99, and 2 for the cycle's. A pair is fair if it has no such run. The numbers of workers were chosen from earlier runs, to come near those limits, and were not searched for.
-"Host's delay" is the seconds for which the 32 cores, in all, waited for the host's. A whole run has 1,100 to 1,600 core-seconds. We did not check whether op ids are archived in runs this short.
+"Host's delay" is the seconds for which the 32 cores, in all, waited for the host's. A whole run has about 1,100 to 1,600 core-seconds. We did not check whether op ids are archived in runs this short.
 
 ## Five nodes
 
@@ -32,7 +32,7 @@ A † marks a run past the limits: 1 s for the merge's p99, and 2 for the cycle'
 | `4b78227d`, 1,400 | 915†, 1,157†, 1,390 | 18.4†, 17.0†, 15.0 | 759, 649, 533 | 2,921, 2,059, 1,689 | 6.8–8.6 | 1,392–1,404 | 180, 97, 28 |
 | 0.8.0, 160 | 436, 418, 485 | 33.3, 33.5, 30.8 | 755, 897, 528 | 1,425, 1,517, 1,349 | 26–28 | 1,385–1,441 | 158, 81, 33 |
 
-**The host disturbed the first two pairs,** which gave 1.81† and 1.97†. The warm-ups took 21.9† and 40.4 ms, with delays of 195 and 25 s.
+**The host disturbed the first two pairs,** which gave 1.81† and 1.97†. The warm-ups, new and then old, took 21.9† and 40.4 ms, with delays of 195 and 25 s.
 In the last pair, fronts went from 11.7 ms to 7.1, `blobs` from 6.2 to 1.5, keepers from 3.5 to 1.0, the journal from 2.9 to 0.5, and the index only from 5.9 to 4.6. Fronts and the index are now 78% of a cycle.
 
 An earlier comparison, of `f01673ac`, took 22.2, 14.4 and 15.4 ms, where 0.8.0 with 160 workers took 38.7, 38.2† and 31.7. Its fair pairs give 1.74 and 2.06.
@@ -58,6 +58,19 @@ The warm-ups took 4.6 and 31.1† ms. The new code had room for more workers.
 
 **0.8.0 costs twice what it did when the target was set,** 9.3 to 10.5 ms. Against those figures the gain would be 2.3 to 2.6, which is about the floor.
 It made 240 to 601 cycles a second in the first fifth of these runs, and 834 to 1,007 in the last, and half of its CPU went to keepers and `blobs`. So it may still be busy with the load before the run. We did not confirm that.
+
+## Thirty-one nodes
+
+These runs were of 12 s, with no warm-up: `--lean --processes 6 --nodes 31 --cores 1`. The target is for sends among servers a cycle, with a floor of 45 and an aim of 25.
+
+| release, workers | sends | cycles a second | server CPU, ms | merge's p99, ms | cycle's p99, ms | kB on the wire | host's delay, s |
+| --- | --- | --- | --- | --- | --- | --- | --- |
+| `8842d488`, 640 | 27.0, 22.6, 23.7 | 692, 866, 927 | 34.1, 23.6, 24.1 | 452, 332, 286 | 1,479, 1,221, 1,043 | 1,797–1,871 | 11, 1, 1 |
+| 0.8.0, 256 | 162†, 140†, 150 | 266†, 347†, 346 | 92.4†, 71.1†, 75.9 | 1,005, 1,205, 956 | 2,341, 2,349, 1,709 | 1,690–1,742 | 18, 8, 4 |
+
+**The floor is met, and the aim by the median,** but not by the first run. `f01673ac` made 29.3, 24.0 and 24.9 sends. Bytes on the wire rose by 4 to 7%.
+
+A lone cycle and a folder were not timed again. [Their last figures](where-the-time-goes.md#the-release-on-one-machine-9e5f20df) are of `067feaf9`.
 
 ## Against the first version
 
