@@ -196,7 +196,7 @@ To the earlier faults it adds clean stops, a leader that is paused for 0.2 s in 
 
 ## Runs
 
-Every run shared its 4 to 12 cores with other work, at a load average of 47 to 154 on 32 cores. In those marked †, three thresholds of the index were lowered, so that a small store stores runs and deals them.
+Every run shared its cores, 4 to 12 in all but the last, with other work, at a load average of 47 to 154 on 32 cores. In those marked †, three thresholds of the index were lowered, so that a small store stores runs and deals them.
 
 | commit | nodes | crowd | faults | records | verdict |
 | --- | --- | --- | --- | --- | --- |
@@ -211,6 +211,7 @@ Every run shared its 4 to 12 cores with other work, at a load average of 47 to 1
 | `97f161de` † | 13 | 32 | 2 | 16,225 | **Fail:** for 200 s `status` never allowed all six failures. The clients' record was right. |
 | `97f161de` † | 13 | 32 | 6 | 15,486 | Pass. It has the same seed and limits, and was run to record each `status`. |
 | `97f161de` † | 3, with objects in Garage, and two replacements | 16 | 3 | 11,760 | Pass |
+| `97f161de` † | 13, on 23 cores | 64 | 9 | 30,246 | Pass. It ended with a power cut of all, after which six came back empty. |
 
 `97f161de` was frozen for the release. Not listed is one start that failed on the checker's own import.
 Counters around the functions gave these lower bounds.
@@ -234,6 +235,8 @@ Counters around the functions gave these lower bounds.
 | Pages were loaded natively | 11,331 | 12,310 |
 | 256 numbers or more were sorted | 118 | 165 |
 
+In the last run the leader rested 3,169 times, 51,549 calls left in rounds, 2,275 writes took the plain path, and slots were dealt 182 times.
+
 ## Findings
 
 - **On starved cores, `status` counts well nodes as failed.** A supervisor has 1 s to give its state and 2 s to give its usage, and a node that misses either is a failure. The failed run ended with one such node, which served, led the journal, and answered a direct call just after.
@@ -241,7 +244,7 @@ Counters around the functions gave these lower bounds.
   It errs on the safe side, and is not fixed. A late answer about usage alone need not count as a failure.
 - **`gc()` seldom ended among faults.** With one every 10 to 30 s, each longer run had a call of 127 to 250 s. So few full collections ran to their end beside forced deletes. Every call was answered, and each last `check` found nothing missing, damaged or orphaned.
   In the failed run a call went on for 180 s after the last fault, and the next took 31 s. A restore of one row took 61 s there, in about 300 calls between nodes of up to 0.6 s each.
-- Merges stopped for over 3 s only around a power cut of all, or once for 3.1 s on the starved 13 nodes. After such a cut it was 4 to 6 s at `15a17cef`, and up to 16 s on the more crowded cores of the later runs.
+- Merges stopped for over 3 s only around a power cut of all, or twice for up to 3.2 s on 13 nodes. After such a cut it was 4 to 6 s at `15a17cef`, and up to 16 s on the more crowded cores of the later runs.
 - No node's log that was read had an error or a traceback.
 
 ## Not judged
