@@ -356,7 +356,7 @@ def test_a_planted_fault_is_caught(complaint):
             run(storm, LAYOUTS[1], seed, [planted])
         except NothingMoved:
             continue
-        except Broken as error:
+        except AssertionError as error:  # A planted fault may also break a later check, which does not count.
             if complaint in str(error):
                 return
     pytest.fail("no seed caught it")
