@@ -258,6 +258,7 @@ Leads that changed nothing are in [leads-losses](leads-losses.md), [leads-merges
 | [bad-day-benchmark](bad-day-benchmark.md) | A mix in which half of the cycles overlap. | Stands |
 | [where-the-time-goes](where-the-time-goes.md) | The main job at full size, beside the limits of its machines. | Record |
 | [the-main-job-in-090](the-main-job-in-090.md) | The main job on one machine, in turn with 0.8.0 and the first version. | Record |
+| [targets-of-090](targets-of-090.md) | Each target of 0.9.0, met or missed, with its figure. | Record |
 | [the-lab-itself](the-lab-itself.md) | 4,000 worker processes on 800 million samples, with a machine lost. | Record |
 | [separate-machines-of-0.5.0](separate-machines-of-0.5.0.md) | 0.5.0 against 0.4.0 on 3, 5 and 15 machines, with every run and the limits. | Record |
 | [a-real-day](a-real-day.md) | A mix with teams, audio, readers and reruns, and counts of what a cycle sends. | Stands |

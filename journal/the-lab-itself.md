@@ -31,3 +31,27 @@ The slow start is mostly the clients': the fronts' logs show them waiting for up
 ## The release
 
 **The questions.** After the last change: does the loss of the leader still slow merges, how long is the pause after a real loss of power under load, and what is the rate beside 0.8.0, in turn, three times? The same machines are needed as before.
+
+This was `97f161de`, on another set of machines, where a cycle cost 1.7 times as much and the load took twice as long. [The rates are with the others](where-the-time-goes.md#the-release-on-13-machines-97f161de).
+So each worker had 9 s for 6: that is 333 jobs a second of two writes each, beside 111 batches. The load is thus lighter than in the first run, though about as near to what these machines can do.
+
+| jobs that ended in these seconds | jobs a second | job's p50; p99; slowest, s | merge's p99, s | batches a second | longest gap, s |
+| --- | --- | --- | --- | --- | --- |
+| 0 to 20, the start | 247, 406 | 0.8–1.6; 4.8–6.8; 8.3 | 0.34 | 2, 85 | 0.11 |
+| 20 to 40 | 322, 345 | 0.65; 1.2; 1.6 | 0.36 | 118 | 0.10 |
+| 40 to 50, the loss of the leader | 318 | 0.8; 1.6; 2.2 | 0.29 | 118 | 0.19 |
+| 50 to 70 | 322, 341 | 1.1; 2.4–2.7; 3.3 | **0.61, 0.45** | 113 | 0.12 |
+| 70 to 90 | 340, 319 | 1.0; 2.0–2.2; 2.6 | 0.53 | 112 | 0.10 |
+
+All 30,000 jobs and 9,904 batches were right, as were 45 pins. No value was computed twice, and no worker met an error. **The merges of 7 s did not recur,** in this one run. The rows have short payloads, and no audio.
+
+**A real loss of power,** with 290 million rows and 100 cycles a second. All 13 dropped their unsynced writes, and six came back empty, with cold caches: all holders of two shares.
+
+| seconds after the start | resubmission | branch | scan | look-up | cycle |
+| --- | --- | --- | --- | --- | --- |
+| Before the changes to recovery, on other machines | 7.4 | 9.4 | 14.8 | 27 | 54 |
+| The release | 9.3 | 10.6 | 18.6 | **35** | **37** |
+
+All 8,626 merges were answered rightly. The cluster was whole within 85 s, and `check` found nothing missing, damaged or short of copies. It counted 148 orphans, with no `gc` since the crash.
+**The aim of 15 s is missed, and look-ups came later than before.** The two holders whose logs we read had a journal after 8 s, took 8.5 s to open the stored runs, and had copied them after 25 and 30 s.
+Opening took 1.2 s in the first run above, where no write was torn and the machines were quicker. We did not find which of those matters, nor what the last 5 s went to.

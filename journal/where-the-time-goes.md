@@ -181,6 +181,29 @@ This was `86013a9f`, with 290 million rows and 100 cycles a second from the real
 All 7,322 cycles were answered and none wrongly, and `check` found nothing missing, damaged or short of copies. It counted 24 orphans, with no `gc` since the crash.
 **But the pause is over three times that of an idle store with a billion rows.** One holder took 44 s to copy 1 GB, though it had its tags after 5. The load's own answers stopped for 33 s, and its slowest write took 61.
 
+## The release on 13 machines (`97f161de`)
+
+Each run had a new cluster and its own load of 800 million rows, and each release its own driver. They ran in turn, for 16 s, with a round trip of 2 ms. All of these are within the limits on the p99, and no answer was wrong.
+
+| in turn | load, s | workers | cycles a second | p99 of merge; of cycle, ms | server CPU, ms | sends | kB on the wire |
+| --- | --- | --- | --- | --- | --- | --- | --- |
+| 0.9.0 | 133 | 900 | 869 | 510; 1,989 | 33.1 | 19.7 | 1,699 |
+| 0.8.0 | 121 | 400 | 482 | 818; 1,904 | 77.3 | 70.4 | 1,783 |
+| 0.9.0 | 128 | 1,000 | 979 | 486; 1,913 | 32.1 | 18.2 | 1,702 |
+| 0.8.0 | 130 | 420 | 633 | 592; 1,442 | 69.5 | 65.4 | 1,783 |
+| 0.9.0 | 117 | 1,100 | 1,054 | 520; 1,781 | 32.1 | 16.9 | 1,691 |
+| 0.8.0 | 125 | 520 | 584 | 781; 1,802 | 73.6 | 67.2 | 1,737 |
+
+**The pairs give 1.80, 1.55 and 1.81 times the rate, so the floor of 2 is missed,** for 2.2 to 2.3 times less CPU. The earlier 2.4 compared two overloaded runs.
+Before the first row, on the same cluster, 1,500 workers made 958 a second and 2,000 made 932, with a cycle's p99 of 2.9 and 4.2 s. The lab's run and a loss of power both came between the third row and the fourth.
+
+In the third row, a branch took 118 ms and 334 at the p99, a write 566 and 1,129, a merge 147 and 486, and a delete 116 and 308.
+The servers spent 23% computing, 18 in the kernel, 14 taken by the host, 2 waiting for disks and **44 idle.** Each received 128 MB/s, under half of what earlier sets' links took, and disks were 23% busy.
+Fronts took 11.3 cores, `blobs` 7.9, the index 7.8, keepers 2.0 and the journal 1.5. The busiest loop, a front's, computed 63% of the time, and the leader's 56.
+
+**The slowest machine probably sets the pace.** The host took 53, 38 and 26% of three servers, and the first was only 12% idle. A large put waits for all of its owners, who are nearly all the machines. So less CPU on the other ten buys no rate.
+An hour earlier, quicker machines made 1,551 to 1,633 a second within the limits, at 19 to 24 ms, with 100 million rows and no run of 0.8.0 beside them. What is left to try is a put that goes on without its slowest owners.
+
 ## On one machine
 
 `hedgerow bench --lean --nodes 13 --cores 2 --processes 6 --seconds 12`, in memory, on 32 quiet cores, in turn with 0.8.0.
