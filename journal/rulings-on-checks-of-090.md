@@ -178,7 +178,7 @@ No test was deleted, no seed changed, and no skip or expected failure was added.
 | `format/test_stored_fixture.py` | The fixture of format 6 has a complete lineage. | Stricter: earlier ones must give what they gave. |
 | `format/test_stored_cluster.py`, `format/test_stored_shelves.py` | A stored cluster may have one node, and a helper moved. | As strict, with one new test. |
 | `simulation/test_rounds.py` | A hop's time may be drawn, for a new test. | As strict: the old tests keep the fixed time. |
-| `simulation/test_peaks_of_writes.py` | This review seeded its objects, whose names decided where they lay. | As strict: the simulator's own draws are the same. |
+| `simulation/test_peaks_of_writes.py` | This review seeded its objects, whose names decided where they lay. | That was needless, since the simulator seeds `os.urandom`, and it shifts the later draws. Its limits stay. |
 | `behaviour/test_curating.py`, `client/http/test_dividing_chunks.py`, `client/http/test_nodes.py`, `client/test_pickles.py`, `cluster/journal/test_starved_leaders.py`, `cluster/node/test_who_a_node_is.py`, `corpus/test_corpus_faulty_sources.py`, `corpus/test_moved_clips.py`, `corpus/test_text_in_the_place_of_audio.py` | Only new tests, and their imports. | Stricter. |
 | `engine/data/test_local_pages.py`, `engine/reading/test_skipping.py`, `format/test_specification.py`, `index/test_stored_runs.py`, `simulation/test_cut_links.py`, `storage/test_codec.py` | Only new tests, and their imports. | Stricter. |
 | All others | Imports and names moved with the joins. `test_vigil.py` is now `test_suspend_detector.py`, and `test_haste.py` is `test_repair_throttle.py`. | As strict. |
@@ -208,4 +208,6 @@ A seed does not fix a storm's history. The clocks, the keeper's CPU time and the
 - The times of real files, which the listing of a log reads.
 - What earlier tests of the process left in modules, such as the measured pace.
 
-The next step is to run one seed under several values of `PYTHONHASHSEED`, and to replay the failure without the planted fault.
+The author then tried to replay it. By its log the failure was seed 1, whose last event is a dead machine that returns and takes its share again. In 41 more runs of that seed, 21 passed and 20 gave the expected complaint, so it never recurred.
+Two values of `PYTHONHASHSEED` gave the same history, and seeding `random` did not explain the difference. A guess that the collector's patrol had skipped that epoch by lot found no support: in the runs that we watched it took every old epoch.
+A copy that lands after its deletion would look like this, and a later patrol should free it. That is not shown.

@@ -33,7 +33,7 @@ From [13 machines](where-the-time-goes.md#the-release-on-13-machines-97f161de) a
 | `check` of small objects | 10 times | 5 to 8 | **Missed** |
 | A scan of ten-row writes, over large ones | 3 | 4.8 | **Missed** |
 | `history` and `gc`, over ten times the merges | 1.5 | 2 to 4, and 1.7 | **Missed** |
-| A soak | Two hours | After 72 minutes at 12 small cycles a second, descriptors were about level, and fronts and keepers still grew by 0.5 MB a minute | Not shown |
+| A soak | Two hours | From minute 60 to 90, at 12 small cycles a second, descriptors were about level, and fronts and keepers still grew by 1 MB a minute | Not shown |
 | The tests' run | 15 minutes | 12 to 13 on a quiet machine, and 27 to 29 beside other work | Met when quiet |
 
 ## Audio

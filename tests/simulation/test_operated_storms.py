@@ -356,7 +356,9 @@ def test_a_planted_fault_is_caught(complaint):
             run(storm, LAYOUTS[1], seed, [planted])
         except NothingMoved:
             continue
-        except AssertionError as error:  # A planted fault may also break a later check, which does not count.
+        except (
+            AssertionError
+        ) as error:  # Only this complaint counts. See journal/rulings-on-checks-of-090.md.
             if complaint in str(error):
                 return
     pytest.fail("no seed caught it")
